@@ -10,6 +10,7 @@
 
 mod amendment;
 pub mod format;
+mod lookups;
 mod object;
 mod oids;
 mod operator_class;
@@ -31,6 +32,7 @@ use protocol::TableId;
 use types::{Collation, Error, Result, code};
 
 pub use self::amendment::Amendment;
+pub use self::lookups::Lookup;
 pub use self::text_search::{SearchConfiguration, SearchObject};
 pub use self::weight::Footprint;
 pub use object::*;
@@ -95,6 +97,8 @@ pub struct Catalog {
     derived: RefCell<BTreeMap<Oid, Rc<dyn Any>>>,
     /// See [`Self::make_room_for_derived`].
     uncharged_bytes: std::cell::Cell<usize>,
+    /// Present if it is [recording](Self::recording).
+    lookups: Option<RefCell<BTreeSet<Lookup>>>,
 }
 
 /// Where a name is looked for. A table, a view and a composite type are among both.
@@ -147,6 +151,7 @@ impl Clone for Catalog {
             oids,
             derived,
             uncharged_bytes: Default::default(),
+            lookups: None,
             ..*self
         }
     }
@@ -171,6 +176,7 @@ impl Catalog {
             stale_storage: BTreeSet::new(),
             derived,
             uncharged_bytes: Default::default(),
+            lookups: None,
         }
     }
 
@@ -240,6 +246,7 @@ impl Catalog {
     }
 
     pub fn get(&self, oid: Oid) -> Option<&Object> {
+        self.note(|| Lookup::Object(oid));
         self.objects.get(&oid)
     }
 
@@ -259,12 +266,16 @@ impl Catalog {
         keys.filter(move |(_, key)| key.parent == parent || ancestors.contains(&key.parent))
     }
 
-    /// Whether this type is `tsquery`, or has that among its elements or fields at any depth.
     pub fn holds_text_query(&self, ty: types::Type) -> bool {
+        self.type_holds(ty, |it| it == types::Type::TSQUERY)
+    }
+
+    /// Whether `ty` is one that `is_wanted`, or has such among its elements or fields at any depth.
+    pub fn type_holds(&self, ty: types::Type, is_wanted: fn(types::Type) -> bool) -> bool {
         let composite = ty.element_or_self().composite_id().and_then(|oid| self.get(oid)?.fields());
         match composite {
-            Some(fields) => governor::paced(fields).any(|field| self.holds_text_query(field.ty)),
-            None => ty.element_or_self() == types::Type::TSQUERY,
+            Some(fields) => governor::paced(fields).any(|field| self.type_holds(field.ty, is_wanted)),
+            None => is_wanted(ty.element_or_self()),
         }
     }
 
@@ -273,6 +284,7 @@ impl Catalog {
         if schema == 0 && name == TEMPORARY_SCHEMA {
             return self.get(self.temporary_schema?);
         }
+        self.note(|| Lookup::Name(schema, name.into()));
         self.get(*self.names.get(&schema)?.get(name)?)
     }
 
@@ -324,6 +336,7 @@ impl Catalog {
     }
 
     pub fn extension(&self, name: &str) -> Option<(&Schema, &InstalledExtension)> {
+        self.note(|| Lookup::Extension(name.into()));
         self.extensions().find(|(_, extension)| extension.name == name)
     }
     pub fn schema_name(&self, oid: Oid) -> &str {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use types::{Error, Result, Type, code, quote_identifier};
 
 use crate::system::PG_CATALOG;
-use crate::{Catalog, Oid, Schema};
+use crate::{Catalog, Lookup, Oid, Schema};
 
 /// A user's configuration. It is stored with its schema.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,6 +39,7 @@ impl Catalog {
 
     /// Whether built in or a user's.
     pub fn search_configuration(&self, oid: Oid) -> Option<Configuration> {
+        self.note(|| Lookup::Configuration(oid));
         match self.search_configurations().find(|it| it.1.oid == oid) {
             Some((_, own)) => Some(Configuration { mapping: own.mapping.clone() }),
             None => Configuration::built_in().iter().find(|it| it.0 == oid).map(|it| it.2.clone()),
@@ -72,6 +73,7 @@ impl Catalog {
     }
 
     pub fn find_search_object(&self, kind: Type, name: Name, path: &[String]) -> Result<SearchObject> {
+        self.note(|| Lookup::ConfigurationName(name.name.into()));
         let place_in_path = |object: &SearchObject| match (name.schema, self.name_of_home(object)) {
             (Some(schema), home) => (schema == home).then_some(0),
             // Unless the path names `pg_catalog`, that comes first.

@@ -9,6 +9,7 @@ use planner::plan::{Layout, Statistics};
 use types::{Attribute, Enumeration, Environment, Result, TimeZone, Type, Value};
 
 use crate::context::Context;
+use crate::settings::Settings;
 
 /// The part of an [`Environment`] that describes the catalog. The system tables answer it, and they are built on
 /// [`Context`], so the session supplies it.
@@ -85,6 +86,27 @@ impl Environment for Context {
 
     fn inquire(&self, function: &str, arguments: &[Value]) -> Result<Value> {
         self.introspection.inquire(self, function, arguments)
+    }
+
+    fn with_search_path(&self, value: &str, work: &mut dyn FnMut()) -> Result<()> {
+        let mut inner = Settings::clone(&self.settings());
+        inner.impose("search_path", value)?;
+        let outer = std::mem::replace(&mut self.state.borrow_mut().settings, Rc::new(inner));
+        let _restored = Restored { context: self, outer };
+        work();
+        Ok(())
+    }
+}
+
+/// Gives a session its settings back, even if its statement is stopped by unwinding.
+struct Restored<'a> {
+    context: &'a Context,
+    outer: Rc<Settings>,
+}
+
+impl Drop for Restored<'_> {
+    fn drop(&mut self) {
+        self.context.state.borrow_mut().settings = self.outer.clone();
     }
 }
 

@@ -8,6 +8,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::slice::from_ref;
 
 use catalog::{Catalog, Index, Object, Oid, Table};
 use planner::bind::Binder;
@@ -137,24 +138,45 @@ pub fn are_alike(old: &IndexLayout, new: &IndexLayout, is_redefined: &dyn Fn(Typ
 }
 
 pub fn compute_alike(old: &[Expr], new: &[Expr], is_redefined: &dyn Fn(Type, bool) -> bool) -> bool {
+    steps_are_alike(old, new, is_redefined, false)
+}
+
+/// A step that fails gives no entry, so as a rule it does not matter when it does. It does if its failure `is_caught`.
+fn steps_are_alike(
+    old: &[Expr],
+    new: &[Expr],
+    is_redefined: &dyn Fn(Type, bool) -> bool,
+    is_caught: bool,
+) -> bool {
     let is_alike = |(old, new): (&Expr, &Expr)| {
+        let is_caught = is_caught || matches!(new.op, Op::Catch(_));
+        let are_bodies_alike =
+            |old, new| steps_are_alike(from_ref(old), from_ref(new), is_redefined, is_caught);
         let is_same_step = match (&old.op, &new.op) {
             (Op::Constant(old), Op::Constant(new)) => old.is_identical(new),
-            (Op::Domain(_), Op::Domain(_)) => true,
+            (Op::Domain(old), Op::Domain(new)) => {
+                !is_caught
+                    || (old.not_null, old.checks.len()) == (new.not_null, new.checks.len())
+                        && old
+                            .checks
+                            .iter()
+                            .zip(&new.checks)
+                            .all(|(old, new)| are_bodies_alike(&old.1, &new.1))
+            }
             (Op::Inline(old), Op::Inline(new)) => {
-                let [old_body, new_body] = [old, new].map(|it| std::slice::from_ref(&it.body));
-                old.routine.strict == new.routine.strict && compute_alike(old_body, new_body, is_redefined)
+                old.routine.strict == new.routine.strict && are_bodies_alike(&old.body, &new.body)
             }
             (old, new) => old == new,
         };
         // Within a function that only claims to be immutable, a step may go by the labels or the fields of a type.
-        let lists_labels = matches!(&new.op, Op::Call(function) if function.name.starts_with("enum_"));
+        let lists_labels =
+            is_caught || matches!(&new.op, Op::Call(function) if function.name.starts_with("enum_"));
         let shows_change = new.op.volatility() != Volatility::Immutable
             && new.arguments.iter().chain([new]).any(|it| may_hold(it, &|ty| is_redefined(ty, lists_labels)));
         is_same_step
             && !shows_change
             && old.ty == new.ty
-            && compute_alike(&old.arguments, &new.arguments, is_redefined)
+            && steps_are_alike(&old.arguments, &new.arguments, is_redefined, is_caught)
     };
     old.len() == new.len() && governor::paced(old.iter().zip(new)).all(is_alike)
 }

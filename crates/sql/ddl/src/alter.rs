@@ -9,9 +9,9 @@ use std::rc::Rc;
 use catalog::{Check, Column, Generated, IndexKind, Table, Validity};
 use context::failure::Outcome;
 use parser::{Name, ast, refuse, required, syntax_error, unpack, unsupported};
-use planner::expression::Expr;
+use planner::expression::{Expr, Op};
 use planner::plan::Layout;
-use types::{Error, Result, Type, Value, code};
+use types::{Category, Error, Result, Type, Value, code};
 
 use super::Editor;
 use super::constraint::{add_check, check_key_types};
@@ -37,13 +37,22 @@ impl Alteration {
         self.values.keys().copied().filter(|&place| place < self.old.width())
     }
 
-    /// There, integers of different sizes are stored differently.
+    /// It rewrites in some cases where we need not, and the other way round. If in doubt, this says no.
     fn renews_rows_in_postgresql(&self, new: &Table) -> bool {
-        let is_resized = |place: usize| {
-            let (was, is) = (self.old.table.columns[place].ty, new.columns[place].ty);
-            was != is && [Type::INT4, Type::INT8].contains(&is)
+        const STORED_ALIKE: [[Type; 2]; 4] = [
+            [Type::TIMESTAMP, Type::TIMESTAMPTZ],
+            [Type::INT4, Type::OID],
+            [Type::INET, Type::CIDR],
+            [Type::BIT, Type::VARBIT],
+        ];
+        let is_converted = |place: usize| {
+            let types = [self.old.table.columns[place].ty, new.columns[place].ty];
+            let are_alike = types[0] == types[1]
+                || types.iter().all(|ty| ty.category() == Category::String)
+                || STORED_ALIKE.iter().any(|alike| types.iter().all(|ty| alike.contains(ty)));
+            !are_alike || self.values[&place].any(&mut |part| matches!(part.op, Op::Call(_) | Op::Case))
         };
-        !self.recomputed.is_empty() || self.retyped().any(is_resized)
+        self.recomputed.iter().any(|&place| place >= self.old.width()) || self.retyped().any(is_converted)
     }
 }
 
@@ -284,7 +293,11 @@ impl Editor<'_> {
                     return Err(super::task::unfinished(&command.name));
                 }
                 if table.checks.iter().any(|check| check.oid == constraint && check.validated)
- || table.foreign_keys.iter().any(|key| key.oid == constraint && key.validity == Validity::Valid) {
+                    || table
+                        .foreign_keys
+                        .iter()
+                        .any(|key| key.oid == constraint && key.validity == Validity::Valid)
+                {
                     return Ok(());
                 }
                 if !self.online {

@@ -122,7 +122,7 @@ impl Task {
         }
         let Some(Object::Table(table)) = catalog.get(self.table()) else { return Ok(()) };
         // Since the last batch it may have been removed, so that writers have not upheld it, or the rows rewritten.
-        if !self.still_holds(premise, &catalog) {
+        if !self.still_holds(premise, &catalog) || self.has_new_code(context, premise)? {
             return Err(given_up().into());
         }
         let mut table = Table::clone(table);

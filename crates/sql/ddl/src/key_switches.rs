@@ -40,7 +40,8 @@ impl Editor<'_> {
         if has_ends {
             self.require_superuser("enable or disable foreign keys")?;
         }
-        (table.options.ignores_foreign_keys, table.options.later_key_ends) = (are_off && has_ends, Vec::new());
+        (table.options.ignores_foreign_keys, table.options.later_key_ends) =
+            (are_off && has_ends, Vec::new());
         if table.options.ignores_foreign_keys {
             let is_upgraded = self.context.services.database.cluster_version() >= ClusterVersion::V10;
             refuse([(!is_upgraded, "disabling foreign keys before `ledgerline upgrade`")])?;

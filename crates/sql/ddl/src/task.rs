@@ -6,9 +6,10 @@
 //! whose indexed or constrained values it changes, and with one whose primary key it changes, because
 //! that may carry the row from ahead of the scan to behind it.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
-use catalog::{Catalog, ForeignKey, Object, Oid, Table, Validity};
+use catalog::{Catalog, ForeignKey, Holder, Object, Oid, Routine, Table, Validity};
 use context::failure::{Failure, Outcome};
 use context::services::leases::{Part, Purpose};
 use context::stale::layout_to_fill;
@@ -116,6 +117,8 @@ pub struct Premise {
     storage: Oid,
     /// Of a foreign key. Between two spells of validation, a row may have moved unchecked.
     validity: Option<Validity>,
+    /// Of a check, a digest of the routines that it calls.
+    code: u64,
 }
 
 /// How far an online task has got.
@@ -375,6 +378,7 @@ impl Task {
         let premise = self.premise(&catalog).ok_or_else(given_up)?;
         context.state.borrow_mut().catalog = catalog.clone();
         let layout = layout_of(context, self.table())?;
+        let premise = Premise { code: self.code(&layout, &catalog), ..premise };
         // Writers read and write the entries of a unique index on account of other rows than their own.
         let loaded_index = match *self {
             Task::Fill { index, .. } => {
@@ -455,7 +459,23 @@ impl Task {
             || table.checks.iter().any(|check| check.oid == oid)
             || table.successor.as_ref().is_some_and(|successor| successor.oid == oid)
             || validity.is_some_and(|validity| validity != Validity::NotValid);
-        is_upheld.then_some(Premise { storage: table.indexes[0].storage, validity })
+        is_upheld.then_some(Premise { storage: table.indexes[0].storage, validity, code: 0 })
+    }
+
+    /// See [`Premise::code`].
+    fn code(&self, layout: &Layout, catalog: &Catalog) -> u64 {
+        let mut digest = DefaultHasher::new();
+        let called = layout.routines.iter().filter(|it| Some(it.0) == self.part().map(Holder::Check));
+        for routine in called.filter_map(|it| catalog.routine(it.1)) {
+            Object::from(Routine { comment: None, ..Routine::clone(routine) }).to_row().hash(&mut digest);
+        }
+        digest.finish()
+    }
+
+    /// Whether a finished scan has computed its check with other routines than the session's catalog has.
+    pub(super) fn has_new_code(&self, context: &Context, then: Premise) -> types::Result<bool> {
+        let is_check = matches!(self, Task::Validate { .. });
+        Ok(is_check && self.code(&*layout_of(context, self.table())?, &context.catalog()) != then.code)
     }
 
     async fn batch(
@@ -715,11 +735,8 @@ pub async fn check_loaded_rows(
 ) -> Outcome<()> {
     let layout = layout_of(context, table)?;
     validate_exclusions(context, transaction, &layout, 0..layout.indexes.len(), true).await?;
-    let keys = layout
-        .table
-        .foreign_keys
-        .iter()
-        .filter(|key| context.enforces(&layout.table, key, Side::Child));
+    let keys =
+        layout.table.foreign_keys.iter().filter(|key| context.enforces(&layout.table, key, Side::Child));
     let keys = Vec::from_iter(keys.map(|key| Validation::new(key, context.is_deferred(key)).locking(wait)));
     if keys.is_empty() { Ok(()) } else { validate_keys(context, transaction, &layout, keys).await }
 }

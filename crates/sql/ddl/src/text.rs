@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use catalog::{Catalog, Conditions, Holder, Index, Object, Oid, Sql, Table};
-use context::stale::{are_alike, is_broken, is_redefined, layout_as_defined, may_vary};
+use context::stale::{are_alike, is_redefined, layout_as_defined, may_vary};
 use executor::catalog_change::author_settings;
 use executor::{checks_of_copies, is_carried, successor_values};
 use introspection::CatalogView;
@@ -258,10 +258,6 @@ impl Editor<'_> {
         }
         let was = layout_as_defined(self.context, before, old)?;
         let is = layout_as_defined(self.context, &self.catalog, new)?;
-        if is.indexes.iter().any(is_broken) {
-            // Two changes could otherwise mend it between them, and neither would refill it.
-            self.elsewhere.note_mentions(&Object::Table(new.clone()), &self.catalog);
-        }
         let is_redefined = |ty, lists_labels| is_redefined([before, &self.catalog], ty, lists_labels);
         let has_changed = |(index, layout): &(&Index, &IndexLayout)| {
             let kept = old.indexes.iter().position(|known| known.storage == index.storage);

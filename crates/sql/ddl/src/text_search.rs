@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use catalog::{Holder, Object, Oid, Privileges, Schema, SearchConfiguration, denied};
+use catalog::{Holder, Lookup, Object, Oid, Privileges, Schema, SearchConfiguration, denied};
 use parser::{Name, ast, refuse, required, strings, unpack};
+use planner::bind::Tracer;
 use search::{Dictionary, TokenKind};
 use types::{Error, Result, Type, code};
 
@@ -66,20 +67,17 @@ impl Editor<'_> {
 
     /// PostgreSQL would leave such an index with entries that its rows no longer give.
     fn refill_users_of(&mut self, configuration: Oid) -> Result<()> {
+        let tracer = Tracer::new(&self.catalog);
         for table in Vec::from_iter(self.catalog.tables().cloned()) {
-            let names_any = table.visible().any(|(_, column)| column.ty == Type::REGCONFIG);
+            let object = Object::Table(table.clone());
+            let is_user = |&index: &Oid| {
+                let lookups = tracer.lookups(&object, Holder::Index(index));
+                [Lookup::Configuration(configuration), Lookup::AnyConfiguration]
+                    .iter()
+                    .any(|it| lookups.contains(it))
+            };
             let computed = table.indexes.iter().filter(|index| index.sql().next().is_some());
-            let users = computed.filter(|index| {
-                let named =
-                    self.binder().objects_bound_with(&Object::Table(table.clone()), Holder::Index(index.oid));
-                names_any
-                    || index
-                        .sql()
-                        .flat_map(|sql| sql.foundations())
-                        .chain(named)
-                        .any(|it| it == configuration)
-            });
-            let users = Vec::from_iter(users.map(|index| index.oid));
+            let users = Vec::from_iter(computed.map(|index| index.oid).filter(is_user));
             self.cascaded.extend(users.first().map(|_| table.oid));
             self.refill(table.oid, &users)?;
         }

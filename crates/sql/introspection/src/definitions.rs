@@ -3,46 +3,10 @@
 use catalog::*;
 use parser::{Syntax, ast, parse, parse_expression};
 use planner::bind::{Binder, Subject, marked};
-use serde_json::Value as Tree;
 use types::{Category, Type, quote_identifier};
 
 use super::CatalogView;
 use super::outline::{Constraint, Rule, action_names};
-
-/// The names in SQL that has not been bound.
-#[derive(Default)]
-pub struct Mentions {
-    pub columns: Vec<String>,
-    /// The parts of the name of each type and function.
-    pub names: Vec<Vec<String>>,
-}
-
-/// For a statement or an expression.
-pub fn mentions(text: &str) -> Mentions {
-    let (mut mentions, statement) =
-        (Mentions::default(), parse(text).or_else(|_| parse(&format!("SELECT {text}"))));
-    // The parser's trees have no general visitor, but as JSON they need none.
-    mentions.visit(&serde_json::to_value(statement.unwrap_or_default()).unwrap_or_default());
-    mentions
-}
-
-impl Mentions {
-    fn visit(&mut self, tree: &Tree) {
-        let parts = |list: &Tree| -> Vec<_> {
-            let parts = list.as_array().into_iter().flatten();
-            parts.filter_map(|part| part["node"]["String"]["sval"].as_str().map(str::to_owned)).collect()
-        };
-        self.columns.extend(parts(&tree["ColumnRef"]["fields"]).pop());
-        self.names.extend(tree.get("type_name").map(|ty| parts(&ty["names"])));
-        self.names.extend(tree.get("funcname").map(parts));
-        let children = tree
-            .as_array()
-            .into_iter()
-            .flatten()
-            .chain(tree.as_object().into_iter().flat_map(|it| it.values()));
-        children.for_each(|child| self.visit(child));
-    }
-}
 
 /// Whether an expression is closed in itself, so that no word after it can seem to be a part of it.
 fn is_closed(expression: &Syntax) -> bool {

@@ -38,7 +38,6 @@ use catalog::{Catalog, Oid};
 use context::{Context, Introspection};
 use types::{Result, Type, Value};
 
-pub use self::definitions::mentions;
 pub use self::outline::{distinct_labels, expression_label};
 use self::rows::{Rows, row};
 

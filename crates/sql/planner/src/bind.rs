@@ -46,6 +46,7 @@ mod set_function;
 mod shape;
 mod stored;
 mod text_query;
+mod tracer;
 mod trigger;
 mod typing;
 mod unknown_column;
@@ -75,6 +76,7 @@ pub use self::resolve::Resolver;
 pub use self::rewrite::compile_rewrite;
 pub use self::routine::{language_named, result_columns, row_type};
 pub use self::set_function::may_be_inlined;
+pub use self::tracer::Tracer;
 pub use self::variable::{Reference, Scope, Variable, compile_in};
 pub use self::write::check_distinct;
 
@@ -456,7 +458,6 @@ impl<'a> Binder<'a> {
 
     pub fn finish(mut self, mut query: Query, tag: &'static str) -> Result<Program> {
         self.require_named_columns()?;
-        let reads_times = self.tables.iter().flat_map(|it| &it.indexes).any(|index| index.reads_times);
         self.settle_outputs(&mut query)?;
         parser::refuse([(self.unsettled_arrays > 0, "this use of TG_ARGV, which counts from 0,")])?;
         let (calls_volatile, may_rewrite) = (self.calls_volatile(), self.may_rewrite(&query));
@@ -517,13 +518,9 @@ impl<'a> Binder<'a> {
         if program.nesting.tables.iter().any(|layout| layout.router.is_some()) {
             optimize::expand_partitions(&mut program);
         }
-        if reads_times {
-            let calendar = PinnedSettings::of_session(self.context).calendar();
-            optimize::rule_out_indexes(
-                &mut program,
-                self.context.runs_under_its_calendar().then_some(&calendar),
-            );
-        }
+        let settings =
+            self.context.runs_under_its_calendar().then(|| PinnedSettings::of_session(self.context));
+        optimize::rule_out_indexes(&mut program, settings.as_ref());
         optimize::program_with(&mut program, &|layout| self.context.statistics(layout));
         program.lowered = crate::plan::lowered::Lowered::of(&program);
         let layout_of =

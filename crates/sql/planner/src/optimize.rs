@@ -7,6 +7,7 @@
 
 mod access;
 mod disjunction;
+mod equality;
 mod estimate;
 mod grouping;
 mod implied;
@@ -73,12 +74,12 @@ pub fn program(program: &mut Program) {
     liveness::annotate(program);
 }
 
-/// Keeps the program off the indexes that do not suit the `calendar` under which it will run, if that is known.
-pub fn rule_out_indexes(program: &mut Program, calendar: Option<&crate::plan::Calendar>) {
+/// Keeps the program off the indexes that do not suit the `settings` under which it will run, if those are known.
+pub fn rule_out_indexes(program: &mut Program, settings: Option<&crate::plan::PinnedSettings>) {
     each_operator(program, &mut |plan| {
         if let Node::Scan(scan) = &mut plan.node {
             let indexes = &scan.layout.indexes;
-            scan.unsuited = (0..indexes.len()).filter(|&index| !indexes[index].suits(calendar)).collect();
+            scan.unsuited = (0..indexes.len()).filter(|&index| !indexes[index].suits(settings)).collect();
         }
     });
 }
@@ -389,7 +390,9 @@ fn has_short_runs(plan: &mut Plan, slot: Slot) -> bool {
 /// Slots that are not its `own` belong to an outer row.
 fn push_below(node: &Node, own: &Slots, input: usize, conjunct: &Expr) -> Option<Expr> {
     let reads_only = |keys: &[Slot]| {
-        !keys.is_empty() && !conjunct.reads(|slot| own.contains(&slot) && !keys.contains(&slot))
+        !keys.is_empty()
+            && !conjunct.reads(|slot| own.contains(&slot) && !keys.contains(&slot))
+            && !equality::may_tell_equals_apart(conjunct, keys)
     };
     match node {
         _ if conjunct.is_volatile() => None,

@@ -36,7 +36,7 @@ use types::{Collation, Function, Text, Type, Value, code};
 use self::expression::{Comparison, Expr, Slot};
 pub use self::family::{Branch, Family, Fork, KeyTest, Leaf, Partitions};
 pub use self::inverted::Search;
-pub use self::layout::{Entry, IndexLayout, Layout, MAX_KEY_BYTES};
+pub use self::layout::{Entry, IndexLayout, Layout, MAX_KEY_BYTES, Printing};
 pub use self::pinned::{Calendar, Pinned, PinnedSettings};
 use self::recheck::Recheck;
 pub use self::rivals::{Path, Rivals};

@@ -74,6 +74,21 @@ pub trait Environment {
     fn inquire(&self, function: &str, _arguments: &[Value]) -> Result<Value> {
         Err(Error::unsupported(format_args!("{function}() here")))
     }
+
+    /// Does `work` as within a routine that sets `search_path` to this value. One that finds no names has nothing to set.
+    fn with_search_path(&self, _value: &str, work: &mut dyn FnMut()) -> Result<()> {
+        work();
+        Ok(())
+    }
+}
+
+impl dyn Environment + '_ {
+    /// [`Environment::with_search_path`], for work that has a result.
+    pub fn along<T>(&self, search_path: &str, mut work: impl FnMut() -> Result<T>) -> Result<T> {
+        let mut result = None;
+        self.with_search_path(search_path, &mut || result = Some(work()))?;
+        result.expect("the work has been done")
+    }
 }
 
 /// The settings by which values are read from text and written as text.

@@ -161,6 +161,11 @@ impl Environment for Detached {
         self.guess(None)
     }
 
+    fn with_search_path(&self, _: &str, work: &mut dyn FnMut()) -> Result<()> {
+        work();
+        self.guess(Ok(()))
+    }
+
     fn object_name(&self, _: Type, _: u32) -> Option<String> {
         self.guess(None)
     }

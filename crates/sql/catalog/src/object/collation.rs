@@ -52,11 +52,12 @@ impl Catalog {
     pub fn find_collation(&self, name: Name, path: &[String]) -> Option<(&Schema, &UserCollation)> {
         let within =
             |schema: &str| self.collations().find(|(home, it)| home.name == schema && it.name == name.name);
-        match name.schema {
+        let found = match name.schema {
             Some(schema) => within(schema),
             None => {
                 path.iter().find_map(|schema| within(schema)).filter(|_| Collation::named(name.name).is_err())
             }
-        }
+        };
+        found.inspect(|it| self.note(|| crate::Lookup::Collation(it.1.number)))
     }
 }

@@ -317,7 +317,9 @@ impl Catalog {
         let is_searched = |schema: &&str| name.schema.is_none() && *schema != crate::TEMPORARY_SCHEMA;
         let path = path.iter().map(String::as_str).filter(is_searched);
         let schemas = name.schema.into_iter().filter(|_| self.is_home_of(name)).chain(path);
-        for names in schemas.filter_map(|schema| self.names.get(&self.reachable_schema(schema)?)) {
+        for schema in schemas.filter_map(|schema| self.reachable_schema(schema)) {
+            self.note(|| crate::Lookup::Name(schema, name.name.into()));
+            let Some(names) = self.names.get(&schema) else { continue };
             let signatures = names.range(format!("{}(", name.name)..format!("{})", name.name));
             for routine in signatures.filter_map(|(_, &oid)| self.routine(oid)) {
                 if routine.name == name.name && found.iter().all(|known| known.signature != routine.signature)

@@ -130,6 +130,7 @@ pub fn foresee_keys(context: &Context, version: Epoch, layout: &Layout, row: &[V
             clashes: Vec::new(),
             terms: Vec::new(),
             reads_times: false,
+            prints: planner::plan::Printing::Plainly,
             reads_clock: false,
             is_unsteady: false,
             storage,

@@ -16,21 +16,20 @@
 //! The exception is what the SQL of a temporary object mentions. A change of that name may commit
 //! after it, since any role could otherwise fail every migration.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use catalog::{Catalog, Column, FIRST_OID, Index, Object, Oid, Rights, Sql, Table};
+use catalog::{Catalog, Column, FIRST_OID, Holder, Index, Lookup, Object, Oid, Rights, Sql, Table};
 use context::catalog_store::{
     self, name_key, object_key, retire, retire_position, retire_rights, rights_key,
 };
 use context::failure::Outcome;
-use introspection::mentions;
-use parser::Name;
+use planner::bind::Tracer;
 use protocol::row::Columns;
 use protocol::{HashSet, Key, KeyRange, TableId};
 use transaction::{LockMode, Transaction, Wait};
-use types::{Extension, Volatility};
 
 use super::unnoticed::Sparing;
 
@@ -45,6 +44,8 @@ pub struct Difference {
     /// Rows that must stay as they are, but are not written.
     required_rows: BTreeSet<Key>,
     altered: BTreeSet<Key>,
+    /// Those of them whose objects have changed only in ways that nobody can notice.
+    relabelled: BTreeSet<Key>,
     relied_on: BTreeSet<Key>,
     /// Relied on by stored SQL and default privileges. These are not locked, since anybody may mention a name.
     mentioned: BTreeSet<Key>,
@@ -87,6 +88,7 @@ impl Difference {
                 }
             }
         }
+        self.note_bound_expressions(&changed, before, after);
         self.add_rights(before, after, changed);
         let kept: HashSet<Oid> = after.storages().collect();
         self.retired.extend(before.storages().filter(|storage| !kept.contains(storage)));
@@ -134,24 +136,33 @@ impl Difference {
                     .search_configurations
                     .iter()
                     .filter(|old| after.search_configurations().all(|new| new.1 != *old));
-                self.altered.extend(changed.map(|it| configuration_key(it.oid)));
+                for configuration in changed {
+                    self.altered.extend([configuration.oid, after.database].map(configuration_key));
+                }
                 let dropped = old
                     .collations
                     .iter()
                     .filter(|old| after.collations().all(|new| new.1.number != old.number));
                 self.altered.extend(dropped.map(|it| collation_key(it.number)));
             }
-            Some(Object::Database(_)) => _ = self.contested_rows.insert(object_key(oid)),
-            Some(old) => {
-                self.altered.extend(key_of_name(before, oid));
-                if let Object::Routine(routine) = old {
-                    self.altered.insert(name_key(routine.schema, &routine.name));
+            Some(Object::Database(_)) => {
+                self.contested_rows.insert(object_key(oid));
+                if context::locks_keys(before, oid) != context::locks_keys(after, oid) {
+                    self.altered.insert(locking_key(oid));
                 }
+            }
+            Some(old) => {
+                let mut names = Vec::from_iter(key_of_name(before, oid));
+                if let Object::Routine(routine) = old {
+                    names.push(name_key(routine.schema, &routine.name));
+                }
+                self.altered.extend(names.iter().cloned());
                 if let Object::Table(table) = old {
                     self.note_dropped_indexes(table, after);
                     self.row_guards.insert(oid, TableId(table.indexes[0].oid));
                 }
                 let is_unnoticed = after.get(oid).is_some_and(|new| self.sparing.covers(old, new));
+                self.relabelled.extend(names.into_iter().filter(|_| is_unnoticed));
                 match old {
                     Object::Publication(_) => {}
                     _ if !is_unnoticed => _ = self.redefined.insert(oid),
@@ -219,6 +230,9 @@ impl Difference {
         match object {
             Object::Schema(schema) => foundations.extend([schema.database]),
             Object::Table(table) => {
+                if before.get(table.oid).is_none() && !after.is_temporary(table.schema) {
+                    self.mentioned.insert(locking_key(after.database));
+                }
                 foundations.extend(table.columns.iter().flat_map(Column::user_types));
                 // It has copies of the checks of the domains that its own are based on, too.
                 let domains = table.columns.iter().flat_map(|column| after.domains(column.domain));
@@ -267,7 +281,7 @@ impl Difference {
     }
 
     /// Notes what the object's SQL names.
-    pub fn note_mentions(&mut self, object: &Object, catalog: &Catalog) {
+    fn note_mentions(&mut self, object: &Object, catalog: &Catalog) {
         let is_temporary = catalog.is_temporary(object.identity().1);
         let extensions = object.extensions().into_iter().map(|name| extension_key(catalog, name));
         if is_temporary { &mut self.glanced_at } else { &mut self.mentioned }.extend(extensions);
@@ -285,47 +299,54 @@ impl Difference {
                 );
             }
             names.extend(sql.extensions().map(|name| extension_key(catalog, name)));
-            let path = sql.conditions().iter().flat_map(|it| &it.search_path).copied().collect::<Vec<_>>();
-            let is_bound_with_bodies = matches!(object, Object::Table(_) | Object::Type(_));
-            Self::note_calls(
-                &mut names,
-                sql.routines().collect(),
-                is_bound_with_bodies.then_some(&path),
-                catalog,
-            );
+            Self::note_calls(&mut names, sql.routines().collect(), catalog);
             // It is bound anew when it is next used. It fails then, or its index is found to be stale.
             if is_temporary { &mut self.glanced_at } else { &mut self.mentioned }.extend(names);
         }
     }
 
-    /// Notes these routines, and any that could come to rival them. Given the `path` along which their bodies are
-    /// bound, it also notes every place where a name in those is looked for, whether or not it is found there.
-    fn note_calls(
-        names: &mut BTreeSet<Key>,
-        mut routines: Vec<Oid>,
-        path: Option<&Vec<Oid>>,
-        catalog: &Catalog,
-    ) {
+    /// Notes these routines, and any that could come to rival them.
+    fn note_calls(names: &mut BTreeSet<Key>, mut routines: Vec<Oid>, catalog: &Catalog) {
         let mut seen = BTreeSet::new();
         while let Some(oid) = routines.pop() {
             let Some(routine) = catalog.routine(oid).filter(|_| seen.insert(oid)) else { continue };
             names.insert(name_key(routine.schema, &routine.name));
             names.extend(routine.foundations().filter_map(|oid| key_of_name(catalog, oid)));
             routines.extend(routine.parameters.iter().flat_map(|it| &it.default).flat_map(Sql::routines));
-            let Some(path) = path.filter(|_| routine.volatility == Volatility::Immutable) else { continue };
-            routines.extend(routine.stored_statements().into_iter().flat_map(Sql::routines));
-            let path = catalog
-                .path_of(path.iter().copied().chain([routine.schema]).chain(catalog.schema_oid("public")));
-            for parts in mentions(&routine.body).names {
-                let Ok(name) = Name::from_parts(&parts.iter().map(String::as_str).collect::<Vec<_>>()) else {
-                    continue;
-                };
-                for schema in name.schema.map_or_else(|| path.to_vec(), |schema| vec![schema.to_owned()]) {
-                    names.insert(name_key(catalog.database, &schema));
-                    names.extend(catalog.schema_oid(&schema).map(|oid| name_key(oid, name.name)));
+        }
+    }
+
+    /// Notes all that is [looked up](Tracer) to bind the expressions of the `changed` tables and domains. It does the same
+    /// for any other expression that looks up an altered name, since two changes could alter its meaning between them.
+    fn note_bound_expressions(&mut self, changed: &BTreeSet<Oid>, before: &Catalog, after: &Catalog) {
+        let is_temporary = |catalog: &Catalog, object: &Object| {
+            catalog.is_temporary(object.oid()) || catalog.is_temporary(object.identity().1)
+        };
+        let is_lasting = |&oid: &Oid| {
+            [before, after]
+                .iter()
+                .any(|it| it.get(oid).is_some_and(|object| !object.is_shared() && !is_temporary(it, object)))
+        };
+        let (may_reach_others, tracer) =
+            (changed.iter().any(is_lasting), LazyCell::new(|| Tracer::new(after)));
+        for object in governor::paced(after.objects()) {
+            let (is_changed, is_temporary) = (changed.contains(&object.oid()), is_temporary(after, object));
+            if !is_changed && (is_temporary || !may_reach_others) {
+                continue;
+            }
+            for holder in Tracer::parts_of(object) {
+                let lookups = tracer.lookups(object, holder);
+                let names = BTreeSet::from_iter(lookups.iter().filter_map(|it| key_of_lookup(after, it)));
+                // Its validation disturbs no writer, since it takes them all to compute the check as it does.
+                if let Some(Object::Table(old)) = before.get(object.oid())
+                    && old.checks.iter().any(|it| holder == Holder::Check(it.oid) && !it.validated)
+                    && names.intersection(&self.altered).any(|it| !self.relabelled.contains(it))
+                {
+                    self.redefined.insert(old.oid);
                 }
-                names.extend(Extension::providing(name.name).map(|it| extension_key(catalog, it.name)));
-                routines.extend(catalog.overloads(name, &path).iter().map(|routine| routine.oid));
+                if is_changed || !names.is_disjoint(&self.altered) {
+                    if is_temporary { &mut self.glanced_at } else { &mut self.mentioned }.extend(names);
+                }
             }
         }
     }
@@ -397,7 +418,11 @@ impl Difference {
         // Changes in other databases do not show here, and may have come to rely on any role.
         let roles = before.objects().filter(|object| matches!(object, Object::Role(_)));
         let roles = roles.filter_map(|role| key_of_name(before, role.oid()));
-        let relied_on = self.relied_on.into_iter().chain(self.mentioned).chain(roles);
+        // They may have made tables too.
+        let others =
+            before.objects().filter(|it| matches!(it, Object::Database(it) if it.oid != before.database));
+        let elsewhere = roles.chain(others.map(|database| locking_key(database.oid())));
+        let relied_on = self.relied_on.into_iter().chain(self.mentioned).chain(elsewhere);
         self.rows.into_keys().chain(self.altered).chain(relied_on.map(|name| name.successor())).collect()
     }
 
@@ -462,8 +487,37 @@ fn collation_key(number: u32) -> Key {
     name_key(number, "\0collation")
 }
 
+/// With the oid of a database, it stands for all of that one's.
 fn configuration_key(configuration: Oid) -> Key {
     name_key(configuration, "\0text search configuration")
+}
+
+fn configuration_name_key(catalog: &Catalog, name: &str) -> Key {
+    name_key(catalog.database, &format!("pg_ts_config {name}"))
+}
+
+/// Altered when a database begins or ceases to lock keys, which fails the writers of all the tables that it knows of. So
+/// each new table mentions this.
+fn locking_key(database: Oid) -> Key {
+    name_key(database, "\0read committed")
+}
+
+/// The name that a change must alter to give `lookup` another answer.
+fn key_of_lookup(catalog: &Catalog, lookup: &Lookup) -> Option<Key> {
+    Some(match lookup {
+        Lookup::Name(0, schema) => name_key(catalog.database, schema),
+        Lookup::Name(schema, name) => name_key(*schema, name),
+        // A schema counts only where it has been asked for by name.
+        Lookup::Object(oid) => match catalog.get(*oid)? {
+            Object::Schema(_) | Object::Role(_) | Object::Database(_) => return None,
+            _ => key_of_name(catalog, *oid)?,
+        },
+        Lookup::Extension(name) => extension_key(catalog, name),
+        Lookup::Collation(number) => collation_key(*number),
+        Lookup::ConfigurationName(name) => configuration_name_key(catalog, name),
+        Lookup::Configuration(oid) => configuration_key(*oid),
+        Lookup::AnyConfiguration => configuration_key(catalog.database),
+    })
 }
 
 /// No schema can have a name that starts so.
@@ -481,7 +535,7 @@ pub fn key_of_name(catalog: &Catalog, oid: Oid) -> Option<Key> {
     })
 }
 
-/// The keys for an object's own name, for those of its indexes or extensions, and for the bare name that SQL calls a routine by.
+/// The keys for an object's own name, for those of its indexes, extensions or configurations, and for the bare name that SQL calls a routine by.
 fn all_name_keys(catalog: &Catalog, oid: Oid) -> BTreeSet<Key> {
     let mut keys = BTreeSet::from_iter(key_of_name(catalog, oid));
     match catalog.get(oid) {
@@ -490,7 +544,10 @@ fn all_name_keys(catalog: &Catalog, oid: Oid) -> BTreeSet<Key> {
         }
         Some(Object::Routine(routine)) => keys.extend([name_key(routine.schema, &routine.name)]),
         Some(Object::Schema(schema)) => {
-            keys.extend(schema.extensions.iter().map(|it| extension_key(catalog, &it.name)))
+            keys.extend(schema.extensions.iter().map(|it| extension_key(catalog, &it.name)));
+            keys.extend(
+                schema.search_configurations.iter().map(|it| configuration_name_key(catalog, &it.name)),
+            )
         }
         _ => {}
     }

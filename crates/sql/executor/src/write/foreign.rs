@@ -161,7 +161,9 @@ pub(crate) async fn enforce(
                     .chain(unseen_by_validation(context, changes, key))
                     .chain(orphans::written_again(statement, changes, key, &written_before).await?)
                     .collect(),
-                Side::Parent => moves_of_parents(statement, changes, key).filter_map(|[old, _]| old).collect(),
+                Side::Parent => {
+                    moves_of_parents(statement, changes, key).filter_map(|[old, _]| old).collect()
+                }
             };
             if side == Side::Parent {
                 retire_parents(context, transaction, changes, key)?;

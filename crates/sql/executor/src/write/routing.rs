@@ -164,12 +164,12 @@ impl Execution<'_> {
     /// A move is written as a deletion, which must not set off what an update would not.
     fn require_movable(&self, leaf: &Layout) -> Result<()> {
         let acts = |action| !matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict);
-        let has_action =
-            leaf.is_referenced
-                && self.context.catalog().references_to(leaf.table.oid).any(|(_, key)| {
-                    key.parent != leaf.table.oid && (acts(key.on_delete) || acts(key.on_update))
- && self.context.enforces(&leaf.table, key, context::Side::Parent)
-                });
+        let has_action = leaf.is_referenced
+            && self.context.catalog().references_to(leaf.table.oid).any(|(_, key)| {
+                key.parent != leaf.table.oid
+                    && (acts(key.on_delete) || acts(key.on_update))
+                    && self.context.enforces(&leaf.table, key, context::Side::Parent)
+            });
         parser::refuse([(
             has_action,
             "moving a row between partitions to which a foreign key with an action refers",

@@ -2,12 +2,15 @@
 //!
 //! Such a call is computed like a built-in function, without a statement of its own. So a check, an index or a
 //! generated column can have it.
+//!
+//! Invariant: in a query, the body is bound and computed under the settings that a call would give it. In a table's
+//! expression it is bound once for all sessions, as its author would have. An index serves only where the two agree.
 
 use std::rc::Rc;
 
 use catalog::{Catalog, Conditions, Language, Oid, Privileges, Routine};
 use parser::{Syntax, parse};
-use types::{Collation, Result, Volatility, code};
+use types::{Collation, Environment, Result, Volatility, code};
 
 use super::{BindContext, Binder, Scope, Variable};
 use crate::plan::expression::{Expr, Inline, Op};
@@ -45,9 +48,14 @@ impl Binder<'_> {
         }
         let body = match &self.conditions {
             Some(conditions) => self.body_for_table(conditions, routine, collation),
-            None => {
-                self.body_under(self.context, self.path_for_body(routine)?, routine, collation).or(Ok(None))
+            None if let [(_, path)] = &routine.settings[..] => {
+                let bind =
+                    || self.body_under(self.context, self.context.search_path(), None, routine, collation);
+                (self.context as &dyn Environment).along(path, bind).or(Ok(None))
             }
+            None => self
+                .body_under(self.context, self.path_for_body(routine)?, None, routine, collation)
+                .or(Ok(None)),
         };
         Ok(match body {
             Err(error) if error.code == code::INSUFFICIENT_PRIVILEGE => return Err(error),
@@ -55,7 +63,7 @@ impl Binder<'_> {
             // As in PostgreSQL, that is no reason to refuse a change of schema. Writes fail until the name is back.
             Err(error) if self.is_checking => {
                 let body = Expr::new(Op::Broken(error), Vec::new(), routine.result);
-                Some(Inline { routine: routine.clone(), body, is_in_domain: false })
+                Some(Inline { routine: routine.clone(), body, is_in_domain: false, search_path: None })
             }
             body => body?,
         })
@@ -63,7 +71,7 @@ impl Binder<'_> {
 
     fn body_for_table(
         &self,
-        conditions: &Conditions,
+        conditions: &Rc<Conditions>,
         routine: &Rc<Routine>,
         collation: Option<Collation>,
     ) -> Result<Option<Inline>> {
@@ -72,9 +80,20 @@ impl Binder<'_> {
             None => PinnedSettings::of_session(self.context),
         };
         let context = &Pinned { session: self.context, settings, catalog: Some(self.catalog) };
+        if let Some(path) = fixed_path(routine) {
+            // The functions that it calls run under its path too.
+            let own = Vec::from_iter(path.iter().filter_map(|schema| self.catalog.schema_oid(schema).ok()));
+            let lasting = own.iter().filter(|&&schema| !self.catalog.is_temporary(schema));
+            let search_path = lasting.chain(&conditions.search_path).copied().collect();
+            let conditions = Rc::new(Conditions { search_path, settings: conditions.settings.clone() });
+            let known = self.named_objects.borrow().len();
+            let inline = self.body_under(context, path, Some(conditions), routine, collation)?;
+            self.note_homes_of(&self.named_objects.borrow()[known..], &own);
+            return Ok(inline);
+        }
         let along = |more: &[Oid]| {
             let path = self.catalog.path_of(conditions.search_path.iter().chain(more).copied());
-            self.body_under(context, path, routine, collation)
+            self.body_under(context, path, Some(conditions.clone()), routine, collation)
         };
         // A dump is restored with an empty search path, which the author of the body did not reckon with.
         let public = self.catalog.schema_oid("public").unwrap_or(routine.schema);
@@ -84,15 +103,25 @@ impl Binder<'_> {
         }
     }
 
+    /// A call would pass over the schemas of its `path` that its role may not use. A table's expression is the same for all
+    /// roles, so it needs USAGE on those in which it has found these `objects`.
+    fn note_homes_of(&self, objects: &[Oid], path: &[Oid]) {
+        let home = |&oid: &Oid| {
+            let of_configuration = || self.catalog.search_configurations().find(|it| it.1.oid == oid);
+            self.catalog.get(oid).map(|it| it.identity().1).or_else(|| Some(of_configuration()?.0.oid))
+        };
+        self.homes.borrow_mut().extend(objects.iter().filter_map(home).filter(|home| path.contains(home)));
+    }
+
     /// `None` unless it is a single expression that needs nothing but its arguments.
     fn body_under(
         &self,
         context: &dyn BindContext,
         search_path: Rc<[String]>,
+        conditions: Option<Rc<Conditions>>,
         routine: &Rc<Routine>,
         collation: Option<Collation>,
     ) -> Result<Option<Inline>> {
-        let search_path = fixed_path(routine).unwrap_or(search_path);
         let variables: Vec<_> = routine
             .inputs()
             .map(|it| Variable { collation, ..Variable::new(&it.name, &routine.name, it.ty) })
@@ -106,7 +135,7 @@ impl Binder<'_> {
             search_path,
             callees: Rc::default(),
             homes: Rc::default(),
-            conditions: self.conditions.clone(),
+            conditions,
             ..self.for_stored()
         }
         .in_scope(Some(Scope::of_body(routine, &variables)));
@@ -131,7 +160,9 @@ impl Binder<'_> {
         });
         self.callees.borrow_mut().append(&mut binder.callees.take());
         self.homes.borrow_mut().append(&mut binder.homes.take());
-        Ok(Some(Inline { routine: routine.clone(), body, is_in_domain }))
+        let asks_session = body.any_within(&mut |part| part.op.volatility() != Volatility::Immutable);
+        let search_path = routine.settings.first().filter(|_| asks_session).map(|it| it.1.clone());
+        Ok(Some(Inline { routine: routine.clone(), body, is_in_domain, search_path }))
     }
 
     /// `None` unless `statement` is `SELECT expression`.

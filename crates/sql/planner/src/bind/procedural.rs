@@ -53,7 +53,10 @@ impl Binder<'_> {
                 if !result.may_convert && value.ty != result.ty && value.as_constant().is_none() {
                     return Err(unfit());
                 }
-                self.coerce_argument(value, result.ty, "a function")
+                let is_converted = value.ty != result.ty;
+                let value = self.coerce_argument(value, result.ty, "a function")?;
+                let may_be_caught = !result.may_convert && is_converted && value.as_constant().is_none();
+                Ok(if may_be_caught { Expr::new(Op::Uncaught, vec![value], result.ty) } else { value })
             }
             Action::Choose { subject: None, branches, otherwise } => {
                 let mut parts = Vec::new();

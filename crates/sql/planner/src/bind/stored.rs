@@ -8,13 +8,13 @@ use catalog::{
 };
 use parser::{ast, malformed, refuse};
 use protocol::TableId;
-use types::{Error, Result, Type, Volatility, code};
+use types::{Category, Error, Result, Type, Volatility, code};
 
 use super::scope::{Home, Relation};
 use super::typing::check_comparable;
 use super::{Binder, Output};
 use crate::plan::expression::{Effect, Expr, Op, SizeOf};
-use crate::plan::{IndexLayout, Layout, Pinned, PinnedSettings};
+use crate::plan::{IndexLayout, Layout, Pinned, PinnedSettings, Printing};
 
 impl Binder<'_> {
     pub(super) fn for_stored(&self) -> Self {
@@ -262,6 +262,7 @@ impl Binder<'_> {
                     reads_times: false,
                     is_unsteady: false,
                     reads_clock: false,
+                    prints: Printing::Plainly,
                 };
                 is_computed.then_some(layout).ok_or(error)
             })?);
@@ -369,7 +370,9 @@ impl Binder<'_> {
                     .operator(operator, sides.into())?,
             );
         }
+        let prints = keys.iter().chain(&predicate).map(|part| self.printing(part)).max();
         Ok(IndexLayout {
+            prints: prints.filter(|_| settings.is_some()).unwrap_or(Printing::Plainly),
             orders,
             clashes,
             spread: index.spread(),
@@ -390,13 +393,34 @@ impl Binder<'_> {
 
     /// Whether its value may depend on the time zone or the order of dates.
     fn reads_times(&self, expr: &Expr) -> bool {
-        expr.any(&mut |part| match &part.op {
-            Op::Inline(inline) => self.reads_times(&inline.body),
-            op => {
-                op.volatility() != Volatility::Immutable
-                    && part.arguments.iter().chain([part]).any(|it| self.has_moment(it.ty))
-            }
+        expr.any_within(&mut |part| {
+            part.op.volatility() != Volatility::Immutable
+                && part.arguments.iter().chain([part]).any(|it| self.has_moment(it.ty))
         })
+    }
+
+    fn printing(&self, expr: &Expr) -> Printing {
+        let prints = |is_wanted: fn(Type) -> bool| {
+            expr.any_within(&mut |part| {
+                part.op.volatility() != Volatility::Immutable
+                    && part.ty.category() != Category::DateTime
+                    && part.arguments.iter().any(|it| self.may_hold(it, is_wanted))
+            })
+        };
+        if prints(|ty| ty.is_object_name() || ty == Type::ACLITEM) {
+            Printing::Names
+        } else if prints(|ty| [Type::INTERVAL, Type::BYTEA].contains(&ty)) {
+            Printing::ByStyle
+        } else {
+            Printing::Plainly
+        }
+    }
+
+    /// Whether `value` may have a type that `is_wanted` in it. An anonymous record may hold all that it is made from.
+    fn may_hold(&self, value: &Expr, is_wanted: fn(Type) -> bool) -> bool {
+        let is_anonymous = value.ty.element_or_self() == Type::RECORD;
+        self.catalog.type_holds(value.ty, is_wanted)
+            || is_anonymous && value.any(&mut |part| self.catalog.type_holds(part.ty, is_wanted))
     }
 
     /// Whether its value may depend on when it is computed.
@@ -514,7 +538,8 @@ impl Binder<'_> {
         }
         if value.any(&mut |part| matches!(part.op, Op::Routine(_))) {
             let error = Error::unsupported(format_args!("this function of a user's in any {clause}"));
-            return Err(error.with_hint("It must be IMMUTABLE, in SQL, and a single expression."));
+            return Err(error.with_hint(
+"It must be IMMUTABLE, and have a single expression in SQL, or only IF, RETURN and handlers in PL/pgSQL."));
         }
         if value.waits() || !self.parameters.is_empty() {
             return Err(Error::unsupported(format_args!("a subquery, sequence or parameter in a {clause}")));

@@ -79,6 +79,8 @@ pub enum Op {
     Inline(Rc<Inline>),
     /// Its first argument. If that fails, the one after it for the first of these handlers that has a condition which matches.
     Catch(Rc<[Vec<parser::plpgsql::Condition>]>),
+    /// Its argument, whose failure passes the [`Op::Catch`] of the same body.
+    Uncaught,
     /// Its argument, which must satisfy the constraints of a domain.
     Domain(Rc<DomainTest>),
     /// Its argument. It only tells the binder of a COLLATE clause, where `None` is the database's collation.
@@ -114,6 +116,8 @@ pub struct Inline {
     pub body: Expr,
     /// The body's value has the domain of the routine's result already.
     pub is_in_domain: bool,
+    /// The search path that the routine sets, if any step of the body could tell.
+    pub search_path: Option<String>,
 }
 
 /// The constraints of a domain, with those of the domains that it is based on.
@@ -403,6 +407,18 @@ impl Expr {
     pub fn any(&self, test: &mut impl FnMut(&Expr) -> bool) -> bool {
         governor::work(1);
         test(self) || self.arguments.iter().any(|argument| argument.any(test))
+    }
+
+    /// The same, and for the bodies of its inlined functions and the checks of its domains. Those have slots of their own.
+    pub fn any_within(&self, test: &mut dyn FnMut(&Expr) -> bool) -> bool {
+        self.any(&mut |part| {
+            test(part)
+                || match &part.op {
+                    Op::Inline(inline) => inline.body.any_within(test),
+                    Op::Domain(domain) => domain.checks.iter().any(|check| check.1.any_within(test)),
+                    _ => false,
+                }
+        })
     }
 
     pub fn reads(&self, mut test: impl FnMut(Slot) -> bool) -> bool {

@@ -75,6 +75,17 @@ pub struct IndexLayout {
     pub is_unsteady: bool,
     /// Its entries go by the time at which it was made, where a query goes by the present.
     pub reads_clock: bool,
+    pub prints: Printing,
+}
+
+/// How an index's entries may differ from what a query computes, because they have values as text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Printing {
+    Plainly,
+    /// They have intervals or bytes in the default style.
+    ByStyle,
+    /// They have the number of a `regclass` or the like, where a query has its name.
+    Names,
 }
 
 /// What a row puts in one index.
@@ -114,11 +125,17 @@ impl IndexLayout {
         self.settings.as_ref().map(PinnedSettings::calendar)
     }
 
-    /// Whether a session with this calendar would compute the same entries. If not, they cannot answer its queries.
-    pub fn suits(&self, calendar: Option<&Calendar>) -> bool {
+    /// Whether a session with these settings would compute the same entries. If not, they cannot answer its queries.
+    pub fn suits(&self, session: Option<&PinnedSettings>) -> bool {
+        let has_same_calendar = |it: &PinnedSettings| self.calendar() == Some(it.calendar());
+        let prints_alike = match self.prints {
+            Printing::Plainly => true,
+            Printing::ByStyle => session.is_some_and(PinnedSettings::prints_by_default),
+            Printing::Names => false,
+        };
         !self.reads_clock
-            && (!self.reads_times
-                || !self.is_unsteady && calendar.is_some() && self.calendar().as_ref() == calendar)
+            && prints_alike
+            && (!self.reads_times || !self.is_unsteady && session.is_some_and(has_same_calendar))
     }
 
     /// The key, or the start of the keys, with these leading values. There must be at least one, and the

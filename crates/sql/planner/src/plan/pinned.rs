@@ -20,7 +20,7 @@ pub struct PinnedSettings {
 pub struct Pinned<'a, E: ?Sized> {
     pub session: &'a E,
     pub settings: &'a PinnedSettings,
-    /// Where users' types are, if not in the session's catalog.
+    /// Where users' types and configurations are, if not in the session's catalog.
     pub catalog: Option<&'a Catalog>,
 }
 
@@ -62,6 +62,11 @@ impl PinnedSettings {
         PinnedSettings { time, ..self.clone() }
     }
 
+    /// Whether they print values as the entries of an index have them.
+    pub fn prints_by_default(&self) -> bool {
+        self.styles == Styles { date_order: self.styles.date_order, ..Styles::default() }
+    }
+
     pub fn calendar(&self) -> Calendar {
         (self.time_zone.clone(), self.styles.date_order)
     }
@@ -95,7 +100,7 @@ impl<E: Environment + ?Sized> Environment for Pinned<'_, E> {
     }
 
     fn search_configuration(&self, oid: u32) -> Option<types::SearchMapping> {
-        self.session.search_configuration(oid)
+        self.catalog.map_or_else(|| self.session.search_configuration(oid), |it| it.search_configuration(oid))
     }
 
     fn check_domain(&self, domain: u32, value: &types::Value) -> types::Result<()> {

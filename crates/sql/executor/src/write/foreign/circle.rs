@@ -44,7 +44,8 @@ struct Parents<'a> {
 pub fn written_before(statement: &Execution<'_>, changes: &[Changes]) -> BTreeSet<Key> {
     let (mut keys, mut scratch) = (BTreeSet::new(), Vec::new());
     for changes @ Changes { layout, rows } in changes {
-        let may_have_orphans = layout.table.foreign_keys.iter().any(|it| orphans::may_exist(statement.context, it));
+        let may_have_orphans =
+            layout.table.foreign_keys.iter().any(|it| orphans::may_exist(statement.context, it));
         if !may_have_orphans && (!layout.is_referenced || layout.table.foreign_keys.is_empty()) {
             continue;
         }
@@ -56,7 +57,8 @@ pub fn written_before(statement: &Execution<'_>, changes: &[Changes]) -> BTreeSe
             continue;
         }
         let staged = &statement.context.state.borrow().staged;
-        let is_all_own = [&staged.own_objects, &staged.renewed_tables].iter().any(|it| it.contains(&layout.table.oid));
+        let is_all_own =
+            [&staged.own_objects, &staged.renewed_tables].iter().any(|it| it.contains(&layout.table.oid));
         // Where we rewrite a table, PostgreSQL may leave its rows alone.
         if !is_all_own && staged.own_storage.contains(&layout.table.indexes[0].storage) {
             continue;
@@ -126,7 +128,8 @@ fn checks_of_children<'a>(
     if keys.len() < 2 && own_turns.is_empty() {
         return checks;
     }
-    let all_parents = Vec::from_iter(keys.into_iter().map(|key| Parents::of(statement, key, round, cascaded)));
+    let all_parents =
+        Vec::from_iter(keys.into_iter().map(|key| Parents::of(statement, key, round, cascaded)));
     let mut seen = BTreeSet::new();
     for (_, changes, [row, new]) in in_table(cascaded) {
         let row = row.expect("an action inserts nothing");
@@ -146,7 +149,7 @@ fn checks_of_children<'a>(
             }
             let is_checked = |(_, old): &&(Turn, Option<&[Value]>)| {
                 (old.is_none_or(|old| key_of_child(key, old) != values) || written_before.contains(&place))
- && statement.context.enforces(child, key, Side::Child)
+                    && statement.context.enforces(child, key, Side::Child)
             };
             let as_child = own_turns.get(&place).filter(is_checked).map(|own| (own.0, Side::Child));
             for (turn, side) in (!acts).then_some((parent, Side::Parent)).into_iter().chain(as_child) {
@@ -168,9 +171,15 @@ fn checks_of_children<'a>(
 }
 
 impl<'a> Parents<'a> {
-    fn of(statement: &Execution<'_>, key: &'a ForeignKey, round: &[Changes], cascaded: &[Changes]) -> Parents<'a> {
+    fn of(
+        statement: &Execution<'_>,
+        key: &'a ForeignKey,
+        round: &[Changes],
+        cascaded: &[Changes],
+    ) -> Parents<'a> {
         let mut parents = Parents { key, gone: BTreeMap::new(), taken: BTreeSet::new() };
-        let is_seen = |table: &Table| table.oid == key.parent && statement.context.enforces(table, key, Side::Parent);
+        let is_seen =
+            |table: &Table| table.oid == key.parent && statement.context.enforces(table, key, Side::Parent);
         for (turn, _, rows) in rows_of(round).filter(|row| is_seen(&row.1.layout.table)) {
             let [old, new] = rows.map(|row| row.map(|row| key_of(&key.parent_columns, row)));
             let is_kept = |old: &Vec<Value>| {

@@ -1,8 +1,8 @@
 //! Queueing for the parents of a load whose rows make no ordinary writes, where keys are locked.
 
 use catalog::Table;
-use context::{Context, Side};
 use context::failure::Outcome;
+use context::{Context, Side};
 use protocol::limits;
 use transaction::{LockMode, Reading, Transaction};
 use types::Value;
@@ -33,7 +33,9 @@ impl CopiedParents {
         table: &Table,
         locks_later: bool,
     ) -> Outcome<()> {
-        for (key, keys) in table.foreign_keys.iter().zip(self.0).filter(|it| context.enforces(table, it.0, Side::Child)) {
+        for (key, keys) in
+            table.foreign_keys.iter().zip(self.0).filter(|it| context.enforces(table, it.0, Side::Child))
+        {
             let is_later = locks_later || context.is_deferred(key);
             let mode = if is_later { LockMode::ChildAtCommit } else { LockMode::Child };
             let mut parents = parents_without_nulls(context, key, keys)?;

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use catalog::{ForeignKey, Table, Validity};
-use context::{Context, Side};
 use context::failure::Outcome;
+use context::{Context, Side};
 use planner::plan::Layout;
-use protocol::{Key, TableId};
 use protocol::row::Columns;
+use protocol::{Key, TableId};
 use transaction::{Reading, Transaction};
 use types::Value;
 

@@ -31,9 +31,13 @@ const MOST_RUNS: u32 = 32;
 type Reference<'a> = (&'a Rc<Table>, &'a ForeignKey, Vec<Value>);
 
 /// The new references of the changed rows that are to be checked now, in PostgreSQL's order.
-pub(super) fn references<'a>(context: &'a Context, changes: &'a Changes) -> impl Iterator<Item = Reference<'a>> {
+pub(super) fn references<'a>(
+    context: &'a Context,
+    changes: &'a Changes,
+) -> impl Iterator<Item = Reference<'a>> {
     let table = &changes.layout.table;
-    let wanted = move |key| !context.is_deferred(key) && !seen_by(context, changes, key, Side::Child).is_empty();
+    let wanted =
+        move |key| !context.is_deferred(key) && !seen_by(context, changes, key, Side::Child).is_empty();
     governor::paced(&changes.rows).flat_map(move |change| {
         table.foreign_keys.iter().filter(move |key| wanted(key)).filter_map(move |key| {
             let Change::Row { old, new: Some(new) } = change else { return None };

@@ -19,7 +19,8 @@ use types::{Value, code};
 
 use super::{
     Keys, act, act_at_once, children, event_for_children, keep_out_children, key_of, key_of_child,
-    lacks_parent, moves_of_children, moves_of_parents, stored_moves, parents_acted_on, verify_for, without_hidden_values,
+    lacks_parent, moves_of_children, moves_of_parents, parents_acted_on, stored_moves, verify_for,
+    without_hidden_values,
 };
 use crate::routine::trigger::{Ending, Step};
 use crate::{Change, Changes, Execution};
@@ -120,7 +121,11 @@ pub async fn take(
 }
 
 /// The keys that act on `changes`, each with the table of its children and what happens to those.
-fn actions<'a>(statement: &Execution<'_>, catalog: &'a Catalog, changes: &Changes) -> Vec<(&'a Rc<Table>, &'a ForeignKey, Event)> {
+fn actions<'a>(
+    statement: &Execution<'_>,
+    catalog: &'a Catalog,
+    changes: &Changes,
+) -> Vec<(&'a Rc<Table>, &'a ForeignKey, Event)> {
     let mut actions = Vec::new();
     for (child, key) in catalog.references_to(changes.layout.table.oid) {
         for is_deleted in [true, false] {
@@ -230,7 +235,9 @@ impl<'a> Rule<'a> {
         let Rule { child, key, side } = self;
         let keys = match side {
             _ if statement.context.is_deferred(key) => return Ok(None),
-            Side::Child => moves_of_children(statement.context, changes, key).filter_map(|[_, new]| new).collect(),
+            Side::Child => {
+                moves_of_children(statement.context, changes, key).filter_map(|[_, new]| new).collect()
+            }
             Side::Parent => {
                 let acted_on = parents_acted_on(statement, changes, key);
                 let left = moves_of_parents(statement, changes, key).filter_map(|[old, _]| old);
@@ -287,8 +294,9 @@ impl Round {
     }
 
     fn has_watched_rows(&self, statement: &Execution<'_>, catalog: &Catalog) -> bool {
-        let fires =
-            |it: &Changes| statement.has_firings(it.layout.table.oid) || may_reach_triggers(statement, catalog, it);
+        let fires = |it: &Changes| {
+            statement.has_firings(it.layout.table.oid) || may_reach_triggers(statement, catalog, it)
+        };
         self.changes.iter().any(fires)
     }
 
@@ -298,7 +306,8 @@ impl Round {
     /// such a row on, the triggers that come after the keys stay on the agenda, for after the last check.
     async fn play(&self, statement: &Execution<'_>, wait: Option<Wait>) -> Outcome<(Round, bool)> {
         let (catalog, mut next) = (statement.context.catalog(), Round::default());
-        let acted_on = self.changes.iter().flat_map(|it| actions(statement, &catalog, it)).map(|(child, ..)| child.oid);
+        let acted_on =
+            self.changes.iter().flat_map(|it| actions(statement, &catalog, it)).map(|(child, ..)| child.oid);
         let acted_on = BTreeSet::from_iter(acted_on);
         // A trigger or an action may yet mend these in time.
         let (mut doubtful, mut is_broken) = (Vec::new(), false);

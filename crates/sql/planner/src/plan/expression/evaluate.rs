@@ -48,6 +48,8 @@ struct Evaluator<'a, 'e> {
     operand: Value,
     /// Why it stopped, if not for an error: this node needs waiting for, with these arguments.
     request: Option<(&'e Expr, Vec<Value>)>,
+    /// It has failed in an [`Op::Uncaught`].
+    is_past_handlers: bool,
 }
 
 /// The error is `None` if there is a request instead.
@@ -105,6 +107,7 @@ impl Expr {
             notes: Vec::new(),
             operand: Value::Null,
             request: None,
+            is_past_handlers: false,
         };
         evaluator.value(self).map_err(|error| error.expect("the binder lets nothing here wait"))
     }
@@ -117,8 +120,16 @@ impl Expr {
         notes: Notes<'e>,
     ) -> Result<std::result::Result<Value, Suspended<'e>>> {
         let Inputs { frame, parameters, answers, environment } = inputs;
-        let mut evaluator =
-            Evaluator { frame, environment, parameters, answers, notes, operand: Value::Null, request: None };
+        let mut evaluator = Evaluator {
+            frame,
+            environment,
+            parameters,
+            answers,
+            notes,
+            operand: Value::Null,
+            request: None,
+            is_past_handlers: false,
+        };
         match evaluator.value(self) {
             Ok(value) => Ok(Ok(value)),
             Err(Some(error)) => Err(error),
@@ -226,16 +237,22 @@ impl<'e> Evaluator<'_, 'e> {
             }
             Op::Inline(inline) => match self.values(arguments)? {
                 values if inline.routine.strict && values.iter().any(Value::is_null) => Value::Null,
-                values => inline.body.compute(&values, self.environment)?,
+                values => match &inline.search_path {
+                    None => inline.body.compute(&values, self.environment)?,
+                    Some(path) => {
+                        self.environment.along(path, || inline.body.compute(&values, self.environment))?
+                    }
+                },
             },
             Op::Catch(handlers) => match self.value(&arguments[0]) {
-                Err(Some(error)) if !error.is_refusal() => {
+                Err(Some(error)) if !error.is_refusal() && !self.is_past_handlers => {
                     let place =
                         handlers.iter().position(|it| it.iter().any(|it| it.matches(error.code.as_str())));
                     self.value(&arguments[1 + place.ok_or(Some(error))?])?
                 }
                 value => value?,
             },
+            Op::Uncaught => self.value(&arguments[0]).inspect_err(|_| self.is_past_handlers = true)?,
             Op::Domain(test) => test.pass(self.value(&arguments[0])?, self.environment)?,
             Op::Quantified { test, all, sorted } => {
                 let (value, array) = (self.value(&arguments[0])?, self.value(&arguments[1])?);
