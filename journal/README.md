@@ -214,6 +214,8 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 - [Independent changes of schema](independent-changes-of-schema.md): names as keys, so that only the users of an object notice its change
 - [The catalog is stored by field name](the-catalog-by-name.md): frozen formats, and why an unreadable object stops everything
 - [Stored SQL is bound once](stored-sql.md): text with a table of what each name meant
+- [Dependencies from the binding](dependencies-from-the-binding.md): an index depends on what the catalog was asked, and what inlining PL/pgSQL gains
+- [The ends of foreign keys](the-ends-of-foreign-keys.md): what `DISABLE TRIGGER ALL` turns off, and where a write asks
 - [Online builds and restores](builds-and-restores.md): what others may do between the transactions of one long job
 - [Bulk loads](bulk-loads.md): many commits under a hidden id, and one that publishes it
 - [Loads through files](loads-through-files.md): `COPY`, imports and index builds are sorted on the gateway, and their rows cross a journal compressed
