@@ -66,6 +66,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A cancelled advisory lock stayed taken](a-cancelled-advisory-lock-stayed-taken.md)
 - [A cascade crossed a publication's filter](a-cascade-crossed-a-publications-filter.md)
 - [A cascade had a queue for each table](a-cascade-had-a-queue-for-each-table.md)
+- [A cascade passed a table whose triggers were disabled](a-cascade-passed-disabled-triggers.md)
 - [A cascade ran a stranger's imported trigger as the superuser](a-cascade-gave-an-imported-trigger-more-rights.md)
 - [A cascade skipped the triggers of a generated column](a-cascade-skipped-the-triggers-of-a-generated-column.md)
 - [A cast did not bound a delta](a-cast-did-not-bound-a-delta.md)
@@ -104,6 +105,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A comment on a view failed its readers](a-comment-on-a-view-fails-its-readers.md)
 - [A commit on barely later images of the journals was dropped in silence](barely-later-journals-were-dropped-in-silence.md)
 - [A commit waited for a snapshot that was lost](a-commit-waited-for-a-lost-snapshot.md)
+- [A condition split a group of equal values](a-condition-split-a-group-of-equal-values.md)
 - [A copied zero byte was an empty string](a-copied-zero-byte-was-an-empty-string.md)
 - [A COPY failed for a row that its trigger waited for](a-copy-failed-for-a-row-that-its-trigger-waited-for.md)
 - [A COPY fails after a change of a partition](a-copy-fails-after-a-partitions-change.md)
@@ -199,6 +201,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A finished restore stayed marked as unfinished](a-finished-restore-stayed-marked.md)
 - [A folder's marker counted as a file (L26)](a-folders-marker-counted-as-a-file.md)
 - [A foreign key read a partition's wrong columns](a-foreign-key-read-a-partitions-wrong-columns.md)
+- [A foreign key that was added after DISABLE TRIGGER ALL was off](a-later-foreign-key-was-off.md)
 - [A foreign key's action ran as a statement on each partition](an-action-ran-as-a-statement-on-each-partition.md)
 - [A foreign key's action ran as whoever changed the parent](a-cascade-ran-as-the-parents-writer.md)
 - [A forgotten move was guessed at](a-forgotten-move-was-guessed-at.md)
@@ -223,6 +226,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A half-made slot refused its retry](a-half-made-slot-refused-its-retry.md)
 - [A half-taken advisory lock made a deadlock](a-half-taken-advisory-lock-makes-a-deadlock.md)
 - [A handler caught the cast of its function's result](a-handler-caught-the-cast-of-its-result.md)
+- [A handler caught the conversion of a returned constant](a-handler-caught-a-returned-constant.md)
 - [A handler locked its table again for ever](a-handler-relocked-its-table-for-ever.md)
 - [A hedge for a snapshot stayed on a machine that was out of reach](a-hedge-stays-on-a-silent-machine.md)
 - [A held cursor kept its catalog](a-held-cursor-kept-its-catalog.md)
@@ -242,6 +246,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A large delete stopped every stream for good](old-rows-stopped-a-stream.md)
 - [A large DELETE was refused by full disks](a-large-delete-was-refused-by-full-disks.md)
 - [A large insert met its memory limit sooner](a-large-insert-met-its-memory-limit-sooner.md)
+- [A large load was checked against keys that were off](a-load-ignored-that-keys-were-off.md)
 - [A large write came as its net effect](a-large-write-came-as-its-net-effect.md)
 - [A large write failed for the memory of its locks](a-write-fails-for-its-locks.md)
 - [A late error waited for its locks to be freed](an-error-waited-for-its-locks-to-be-freed.md)
@@ -614,6 +619,8 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A unique text query admitted an equal one](a-unique-text-query-admitted-an-equal-one.md)
 - [A user's collation or an extension's type blocked a table's restore](a-users-collation-blocked-a-tables-restore.md)
 - [A user's function stood in for `nextval` or an advisory lock](a-function-that-stood-in-for-nextval.md)
+- [A validated check missed a writer that had its old function](a-validated-check-missed-an-old-function.md)
+- [A validation missed an orphan that was loaded with keys off](a-validation-missed-a-loaded-orphan.md)
 - [A variable that is declared like a composite column had no fields](a-variable-like-a-composite-column-had-no-fields.md)
 - [A variable took the wrong part of a row](a-variable-took-the-wrong-part-of-a-row.md)
 - [A view hid its use of a call's column](a-view-hid-its-use-of-a-calls-column.md)
@@ -755,13 +762,19 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [An index had an invented operator class](an-index-had-an-invented-operator-class.md)
 - [An index kept its old entries when its meaning changed](an-index-whose-meaning-changed.md)
 - [An index kept the time at which it was made](an-index-kept-the-time-at-which-it-was-made.md)
+- [An index missed a concurrent change of what its function used](an-index-missed-what-its-body-named.md)
+- [An index on a safe cast missed a new label](an-index-on-a-safe-cast-missed-a-label.md)
+- [An index printed values in another style than its reader](an-index-printed-in-another-style.md)
 - [An index was read in the wrong time zone](an-index-was-read-in-the-wrong-time-zone.md)
 - [An index was replaced without the right to create one](an-index-was-replaced-without-the-right.md)
+- [An inlined function found names in a schema that its caller may not use](an-inlined-function-used-a-closed-schema.md)
 - [An inlined function tested an old value](an-inlined-function-tested-an-old-value.md)
+- [An inlined function used its caller's search path](an-inlined-function-used-its-callers-path.md)
 - [An INSERT that had waited copied newer rows](an-insert-that-waited-copied-newer-rows.md)
 - [An interrupted upgrade left a check unvalidated in silence](an-interrupted-upgrade-left-a-check-unvalidated.md)
 - [An old index kept its table from new partitions](an-old-index-kept-its-table-from-new-partitions.md)
 - [An old index kept its wrong reading, and passed it on](an-old-index-kept-its-wrong-reading.md)
+- [An old orphan kept every partition from going](an-old-orphan-kept-every-partition.md)
 - [An old orphan stopped a detach](an-old-orphan-stopped-a-detach.md)
 - [An old primary met the seal only with its next segment](an-old-primary-met-the-seal-late.md)
 - [An old primary that had lost its slot was never sealed](an-old-primary-without-its-slot-was-never-sealed.md)
@@ -774,6 +787,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [An online build could not see temporary objects](a-build-could-not-see-temporary-objects.md)
 - [An OR applied one alternative's limit to all](an-or-applied-one-alternatives-limit-to-all.md)
 - [An OR over wide rows lost some, and doubled others](an-or-forgot-the-keys-that-were-put-off.md)
+- [An orphan that its transaction had written was not checked again](an-own-orphan-was-not-checked-again.md)
 - [An outage of the store lost its times](an-outage-of-the-store-lost-its-times.md)
 - [An outer column had to be grouped](an-outer-column-had-to-be-grouped.md)
 - [An override left replicas with two histories](an-override-leaves-two-histories.md)
@@ -839,6 +853,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [Every key was compared with every guarded table](every-key-was-compared-with-every-guarded-table.md)
 - [Every replica sent each long row](every-replica-sent-each-long-row.md)
 - [FOR UPDATE of a join with an alias locked nothing](a-join-with-an-alias-is-not-locked.md)
+- [Foreign keys could be switched without a superuser](keys-were-switched-without-a-superuser.md)
 - [Four gaps of over a second on busy machines](gaps-on-busy-machines.md)
 - [Frequent elections put off every repair](elections-put-off-every-repair.md)
 - [Grants had no weight](grants-had-no-weight.md)
@@ -993,6 +1008,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [The simulated disk waited for its own lock](the-simulated-disk-waited-for-its-own-lock.md)
 - [The simulator left a scan no room to finish](the-simulator-left-a-scan-no-room.md)
 - [The source took writes after the cut-over](the-source-took-writes-after-the-cut-over.md)
+- [The switch to READ COMMITTED missed a new table](the-switch-to-read-committed-missed-a-new-table.md)
 - [The switches kept breaking a long answer off](the-switches-kept-breaking-a-long-answer-off.md)
 - [The time of a refusal told a revoked value](the-time-of-a-refusal-told-a-revoked-value.md)
 - [The type json rejected values that it need not read](json-rejected-what-it-need-not-read.md)
@@ -1007,6 +1023,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [Truncations in a row were sent as one](truncations-in-a-row-were-sent-as-one.md)
 - [Two alerts about disks could not fire](alerts-about-disks-cannot-fire.md)
 - [Two backups share a slot](two-backups-share-a-slot.md)
+- [Two changes altered an index between them](two-changes-altered-an-index-between-them.md)
 - [Two empty voters waited for each other](two-empty-voters-wait-for-each-other.md)
 - [Two exports mixed their snapshots](two-exports-mixed-their-snapshots.md)
 - [Two kinds of statement did not wait for a key](keys-are-not-waited-for.md)
