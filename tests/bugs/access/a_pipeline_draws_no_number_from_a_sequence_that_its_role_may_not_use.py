@@ -14,7 +14,6 @@ Suggested fix: in `take_later_draws`, pass over a sequence on which the role has
 It showed in 6 of 6 runs. 0.4.1 holds.
 The controls: it holds on PostgreSQL (ON_POSTGRES=1), and with CONTROL=1, where each insert has a Sync of its own.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from psycopg import pq
 

@@ -13,7 +13,6 @@ Suggested fix: have `make_way` return the stop, and report that.
 It showed in 4 runs of 4, for 1 to 11 of about 15,000 pipelines. 0.4.1 has no groups, and held once.
 The controls: it holds on PostgreSQL (ON_POSTGRES=1), and with CONTROL=1, where there is no timeout.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from collections import Counter
 

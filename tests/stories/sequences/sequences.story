@@ -1683,3 +1683,20 @@ SELECT nextval('numbers');
 --> 12
 [fresh] SELECT lastval();
 --> ERROR 55000
+
+=== another_sessions_temporary_sequence_cannot_be_used_by_its_oid
+-- Fixed (S2): nextval and setval of its oid moved it.
+CREATE TEMPORARY SEQUENCE own; SELECT nextval('own');
+--> CREATE SEQUENCE
+--> nextval:int8
+--> 1
+[b] SELECT nextval(oid::regclass) FROM pg_class WHERE relname = 'own';
+--> ERROR 0A000
+[b] SELECT setval(oid::regclass, 50) FROM pg_class WHERE relname = 'own';
+--> ERROR 0A000
+[b] SELECT count(*) FROM pg_sequences WHERE sequencename = 'own' AND last_value > 1;
+--> count:int8
+--> 0
+SELECT nextval('own');
+--> nextval:int8
+--> 2

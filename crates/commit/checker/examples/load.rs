@@ -263,6 +263,7 @@ impl World {
             | FromChecker::Sequence(_)
             | FromChecker::BasedSequence(..)
             | FromChecker::Awaited(_)
+            | FromChecker::RecallLock(_)
             | FromChecker::Recall(_) => {
                 return;
             }

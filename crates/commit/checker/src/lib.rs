@@ -498,12 +498,12 @@ impl Checker {
             && unread.any(|(range, _)| question.locked_keys().iter().any(|key| range.contains(key)))
     }
 
-    fn is_to_await_doubt(&mut self, request: &check::LockRequest, now: Time) -> bool {
-        if !self.lock_table.may_have_doubts(now) || self.put_off.len() >= self.config.max_pending {
+    fn is_to_await_doubt(&mut self, request: &check::LockRequest, context: &mut Context) -> bool {
+        if self.put_off.len() >= self.config.max_pending {
             return false;
         }
         let request = LockRequest::look_up(request, &mut self.keys);
-        self.lock_table.make_way_for(&request) && self.lock_table.meets_doubted_lock(&request, now)
+        self.lock_table.make_way_for(&request) && self.lock_table.meets_doubted_lock(&request, context)
     }
 
     fn answer(&mut self, from: NodeId, id: u64, question: Question, context: &mut Context) {
@@ -525,7 +525,7 @@ impl Checker {
             question if self.would_grant_unread(&question) => return self.put_off.push((from, id, question)),
             // Its client would be told that the row is locked.
             Question::Lock { ref request, wait: WaitLimit::None, .. }
-                if request.passes_hints && self.is_to_await_doubt(request, context.now) =>
+                if request.passes_hints && self.is_to_await_doubt(request, context) =>
             {
                 return self.put_off.push((from, id, question));
             }
@@ -547,7 +547,7 @@ impl Checker {
                 let request = LockRequest::look_up(request, &mut self.keys);
                 let has_room = self.lock_table.make_way_for(&request);
                 let is_too_soon = request.may_meet_stale_locks(&self.history)
-                    || self.lock_table.meets_doubted_lock(&request, context.now)
+                    || self.lock_table.meets_doubted_lock(&request, context)
                     || request.awaits_forecasts(eligible, want, &self.intents, context);
                 match (has_room, is_too_soon) {
                     (true, false) => {
@@ -575,6 +575,11 @@ impl Checker {
             Question::Queues { keys } => {
                 Reply::Queues(keys.iter().map(|key| self.keys.slot(key).queue.borrow().entries()).collect())
             }
+            Question::Pending(generation) if generation == self.generation && !self.ranges.is_empty() => {
+                let granted = self.intents.iter().filter(|intent| intent.granted);
+                Reply::Pending(granted.map(|intent| (intent.attempt, intent.transaction)).collect())
+            }
+            Question::Pending(_) => Reply::Moved,
             Question::Ping => Reply::Pong { is_behind: self.backlog.is_standing(context) },
         };
         context.send(from, FromChecker::Reply { id, reply });

@@ -1260,6 +1260,7 @@ fn describe(message: FromChecker) -> String {
             unreachable!("these stories are at the oldest cluster version")
         }
         FromChecker::Awaited(holder) => (holder.number, "awaited".into()),
+        FromChecker::RecallLock(holder) => (holder.number, "recall-lock".into()),
         FromChecker::Checked { attempt, result, .. } => (
             attempt.number,
             match result {

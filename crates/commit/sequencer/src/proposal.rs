@@ -104,7 +104,13 @@ pub fn begins_generation(next: &Topology, current: &Topology) -> bool {
     let has_new_slot_scope = next.slot_scopes().any(|new| current.slot_scopes().all(|old| old != new));
     // No entry or grant from before version 10 names its basis, so none of those may be recovered.
     let is_upgrade = next.cluster_version != current.cluster_version;
-    next.checkers != current.checkers || is_upgrade || has_new_slot_scope || unseals(next, current)
+    // Nobody asks such a gateway about its writers any more, so what they have sent must be void.
+    let drops_gateway = current.nodes_in(Role::Gateway).any(|gateway| !next.nodes.contains_key(&gateway));
+    next.checkers != current.checkers
+        || drops_gateway
+        || is_upgrade
+        || has_new_slot_scope
+        || unseals(next, current)
 }
 
 /// The entries that the seal has held up must then be void, since their clients may have been told that they failed.

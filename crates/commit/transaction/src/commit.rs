@@ -12,6 +12,7 @@ pub(crate) mod journals;
 mod lanes;
 pub(crate) mod machine;
 pub(crate) mod outcome;
+mod pending;
 pub(crate) mod read_write_set;
 mod room;
 mod unacknowledged;
@@ -287,6 +288,7 @@ impl Transaction {
         if self.state().last_generation.is_some_and(|last| last < topology.generation) {
             return Err(Error::Conflict(Key::default()));
         }
+        self.require_membership(&topology)?;
         self.check_public_id(&topology)?;
         self.check_locks_are_known()?;
         self.state().writes.change_list.check_slot_scopes(&topology)?;

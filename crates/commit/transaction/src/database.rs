@@ -774,6 +774,13 @@ impl Node for Database {
                     parts.checkers.send(from, ToChecker::Check(check));
                 }
             }
+            Message::FromChecker(FromChecker::RecallLock(transaction)) => {
+                if parts.checkers.recall_lock(from, transaction)
+                    && let Some(check) = parts.attempts.take_back_early_of(transaction, from)
+                {
+                    parts.checkers.send(from, ToChecker::Check(check));
+                }
+            }
             Message::FromChecker(FromChecker::Wanted { holder, waiter }) => {
                 parts.checkers.note_waiter(from, holder, waiter)
             }

@@ -7,6 +7,9 @@
 //!
 //! Invariant: a member is told that it has committed only once the group has. Any other member has left nothing behind, unless
 //! the outcome is unknown. The caller lets nothing that a follower has seen reach its client before then.
+//!
+//! A follower sees the group's snapshot with the earlier members' writes on top, and those take effect only at the commit. That
+//! is a state of the database only if nothing that was read has changed by then. So the first follower makes it serializable.
 
 mod gathering;
 mod numbers;
@@ -26,6 +29,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::rc::Rc;
+use std::task::Waker;
 
 /// A group that has run for this long takes no further follower, so that other gateways get their turns.
 const LONGEST_RUN: std::time::Duration = timing::HEARTBEAT;
@@ -39,6 +43,8 @@ const LONGEST_TURN: std::time::Duration = timing::FAILURE_TIMEOUT;
 pub(crate) struct Membership {
     /// All of its statements have arrived, and it can be run again unseen.
     is_whole: bool,
+    /// The first of them has not ended. A later one cannot begin again in a group, whatever those before it have done.
+    is_opening: bool,
     /// A counter's row that it has locked [first](Grouping::locks_first), if it has drawn no number since.
     locked_in_vain: Option<Box<Key>>,
     has_drawn: bool,
@@ -71,8 +77,8 @@ struct Group {
     waiting: VecDeque<Sender<Call>>,
     /// Those who have come to their commits.
     finished: Vec<Sender<Word>>,
-    phase: Rc<Cell<Phase>>,
-    numbers: numbers::Pool,
+    progress: Rc<Progress>,
+    numbers: Box<numbers::Pool>,
     /// Those that a member has started, and left for later ones.
     rows: Lookups,
 }
@@ -80,15 +86,24 @@ struct Group {
 /// Some that are under way, and the snapshot of them all.
 type Lookups = (Epoch, Vec<(Key, Receiver<Result<Answer>>)>);
 
-#[derive(Clone, Copy, PartialEq)]
+/// What all members know of their group.
+#[derive(Default)]
+struct Progress {
+    phase: Cell<Phase>,
+    /// The follower that has the baton, while it waits for something.
+    runner: Cell<Option<Waker>>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
 enum Phase {
+    #[default]
     Running,
-    /// A member that had finished has been told that it has not committed.
+    /// It will not commit.
     Broken,
     Committing,
 }
 
-/// Dropping it rolls the group back.
+/// Dropping it rolls the group back. The members are told only after its locks have been given back.
 struct Baton(Transaction, Group);
 
 /// What a member that has finished is told.
@@ -106,7 +121,8 @@ impl Grouping<'_> {
     /// it again unseen after [`Error::Conflict`], and must [leave](Self::leave) before it does what that would not undo.
     #[inline]
     pub fn allow(&self) {
-        self.0.state().membership.is_whole = true;
+        let membership = &mut self.0.state().membership;
+        (membership.is_whole, membership.is_opening) = (true, true);
     }
 
     /// It takes no further part in any group. A follower fails, and so would its commit.
@@ -125,12 +141,21 @@ impl Grouping<'_> {
         self.0.state().membership.followed_row().map(|row| Error::Conflict(row.clone()))
     }
 
-    /// Whether it is a follower whose time is up. It can no longer commit. This may be asked at any checkpoint.
+    /// Whether it is a follower whose time is up, or whose group is broken. It can no longer commit. This may be asked at any checkpoint.
     #[inline]
     pub fn is_overdue(&self) -> bool {
         let Some(state) = self.0.try_state() else { return false };
         let Some(Role::Running(group, Some(_))) = state.membership.role.as_deref() else { return false };
-        self.0.database.now() - group.turn_began > LONGEST_TURN
+        group.progress.phase.get() == Phase::Broken || self.0.database.now() - group.turn_began > LONGEST_TURN
+    }
+
+    /// The same, for a statement that is about to wait. It is woken if its group breaks.
+    #[inline]
+    pub fn is_overdue_or_will_wake(&self, waker: &Waker) -> bool {
+        if let Some(Role::Running(group, Some(_))) = self.0.state().membership.role.as_deref() {
+            group.progress.runner.set(Some(waker.clone()));
+        }
+        self.is_overdue()
     }
 
     /// Whether others may make it fail, so that its answers must stay where they can be taken back.
@@ -167,6 +192,12 @@ impl Membership {
         self.followed_row().is_some()
     }
 
+    /// Whether it had come to its commit in a group that has failed, and whose locks were its own too.
+    #[inline]
+    pub fn has_lost_its_group(&self) -> bool {
+        matches!(self.role.as_deref(), Some(Role::Spent(_)))
+    }
+
     /// Where a follower's own work begins.
     #[inline]
     pub fn start(&self) -> Option<Savepoint> {
@@ -187,7 +218,7 @@ impl Membership {
     /// Any lock that it has not got by its statement's end, it does not want.
     #[inline]
     pub fn end_statement(&mut self) {
-        (self.expects_to_follow, self.expects_draw) = (false, false);
+        (self.is_opening, self.expects_to_follow, self.expects_draw) = (false, false, false);
         self.role.take_if(|role| matches!(**role, Role::Gathering(_) | Role::Waiting(_)));
     }
 }
@@ -201,7 +232,7 @@ impl Group {
             && state.writes.change_list.has_room();
         let version = state.snapshot().map(|snapshot| database.schema_log(|log| log.version(snapshot)));
         let may_go_on =
-            has_room && version == Some(self.schema_version) && self.phase.get() == Phase::Running;
+            has_room && version == Some(self.schema_version) && self.progress.phase.get() == Phase::Running;
         std::iter::from_fn(|| self.waiting.pop_front_if(|_| may_go_on)).find(|next| !next.is_abandoned())
     }
 
@@ -213,7 +244,7 @@ impl Group {
 impl Drop for Group {
     fn drop(&mut self) {
         self.dismiss_waiting();
-        let is_in_doubt = self.phase.get() == Phase::Committing;
+        let is_in_doubt = self.progress.phase.get() == Phase::Committing;
         let error = if is_in_doubt { Error::OutcomeUnknown } else { Error::Conflict(self.row.clone()) };
         self.finished.drain(..).for_each(|member| member.send(Word::Verdict(Err(error.clone()))));
     }
@@ -259,10 +290,9 @@ impl Transaction {
         let topology = self.database.topology();
         let is_fit = !self.grouping().is_overdue() && {
             let state = self.state();
-            let is_spent = matches!(state.membership.role.as_deref(), Some(Role::Spent(_)));
             // A consumer is owed each transaction by itself.
             state.membership.is_whole
-                && !is_spent
+                && !state.membership.has_lost_its_group()
                 && state.is_plain()
                 && topology.slot_scopes().next().is_none()
         };
@@ -297,36 +327,47 @@ impl Transaction {
     ) -> Result<Option<Epoch>> {
         while let Some(next) = group.next_follower(self) {
             self.learn(&mut self.state(), true);
-            let ((sender, word), phase) = (oneshot::channel(), group.phase.clone());
+            let ((sender, word), progress) = (oneshot::channel(), group.progress.clone());
             group.finished.push(sender);
             next.send(Call::Go(self.make_baton(group)));
-            match await_word(word, &phase, stop).await {
+            match await_word(word, &progress, stop).await {
                 Word::Verdict(verdict) => return verdict,
                 Word::Resume(baton) => group = self.take_baton(*baton).0,
             }
         }
         group.dismiss_waiting();
-        // Whoever has stopped waiting may have told its client of a failure.
-        if group.phase.get() == Phase::Broken || group.finished.iter().any(Sender::is_abandoned) {
-            return Err(Error::Conflict(group.row.clone()));
+        group.numbers.give_back_all(&self.database);
+        // Whoever has stopped waiting is going to tell its client of a failure.
+        if group.progress.phase.get() == Phase::Broken || group.finished.iter().any(Sender::is_abandoned) {
+            return Err(self.roll_back(group));
         } else if is_leader && group.finished.is_empty() {
             drop(group);
             return self.commit_alone(&mut None, stop, wait).await;
         }
-        group.phase.set(Phase::Committing);
+        group.progress.phase.set(Phase::Committing);
         // A first slot begins a new generation.
         self.commit_only_in(generation);
         // One member's delta may meet a lock. The others must not wait long for that, since they can no longer give up.
         let outcome = self.commit_alone(&mut None, stop, Wait::For(LONGEST_RUN)).await;
-        // Each finds out by itself whether the failure was its own.
-        let verdict = match &outcome {
-            Ok(_) | Err(Error::OutcomeUnknown) => outcome.clone(),
-            Err(_) => Err(Error::Conflict(group.row.clone())),
-        };
-        let spared = if verdict.is_ok() { group.finished.len() as u64 } else { 0 };
+        if let Err(error) = &outcome
+            && *error != Error::OutcomeUnknown
+        {
+            // Each finds out by itself whether the failure was its own.
+            let loss = self.roll_back(group);
+            return if *error == Error::Interrupted { outcome } else { Err(loss) };
+        }
+        let spared = if outcome.is_ok() { group.finished.len() as u64 } else { 0 };
         self.database.count(|counters| counters.grouped_commits += spared);
-        group.finished.drain(..).for_each(|member| member.send(Word::Verdict(verdict.clone())));
-        if outcome == Err(Error::Interrupted) { outcome } else { verdict }
+        group.finished.drain(..).for_each(|member| member.send(Word::Verdict(outcome.clone())));
+        outcome
+    }
+
+    /// Ends a group that has not committed, and returns the error that the other members get.
+    fn roll_back(&self, group: Group) -> Error {
+        let loss = Error::Conflict(group.row.clone());
+        group.progress.phase.set(Phase::Broken);
+        drop(self.make_baton(group));
+        loss
     }
 
     /// For a transaction that ends before its commit. If it is a follower, the group goes on without what it has done.
@@ -339,7 +380,7 @@ impl Transaction {
         }
         self.undo_since(start);
         // It may not have found out whether their owner was current.
-        group.numbers.clear();
+        group.numbers.lose_member();
         if let Some(next) = group.next_follower(self) {
             next.send(Call::Go(self.make_baton(group)));
         } else if let Some(last) = group.finished.pop() {
@@ -349,12 +390,15 @@ impl Transaction {
 }
 
 /// A member may give up for as long as no attempt has begun, and the whole group then fails.
-async fn await_word(mut word: Receiver<Word>, phase: &Cell<Phase>, stop: Stop<'_>) -> Word {
+async fn await_word(mut word: Receiver<Word>, progress: &Progress, stop: Stop<'_>) -> Word {
     match select(&mut word, poll_fn(stop)).await {
         Either::Left((word, _)) => word,
-        Either::Right(_) if phase.get() == Phase::Committing => word.await,
+        Either::Right(_) if progress.phase.get() == Phase::Committing => word.await,
         Either::Right(_) => {
-            phase.set(Phase::Broken);
+            progress.phase.set(Phase::Broken);
+            progress.runner.take().into_iter().for_each(Waker::wake);
+            // Its locks are in the baton, which has been dropped by then, or comes back to be dropped here.
+            drop(word.await);
             Word::Verdict(Err(Error::Interrupted))
         }
     }

@@ -9,6 +9,7 @@ pub(crate) mod checkers;
 mod delta_order;
 pub(crate) mod earlier_deltas;
 mod escalation;
+mod foreseen;
 pub(crate) mod hand_over;
 pub(crate) mod intention;
 pub(crate) mod loaded_parents;
@@ -59,43 +60,34 @@ impl Transaction {
             _ => {}
         }
         self.state().note_first_lock(keys, mode);
-        self.send_lock_request(keys, mode, true);
-    }
-
-    /// The same for rows that the statement is only likely to come to. Returns whether it has asked.
-    pub(crate) fn request_foreseen_locks(&self, keys: &[Key], mode: LockMode) -> bool {
-        self.state().queue_entries.is_empty() && self.send_lock_request(keys, mode, false)
-    }
-
-    fn send_lock_request(&self, keys: &[Key], mode: LockMode, is_reached: bool) -> bool {
+        self.claim_foreseen_lock(keys, mode);
         if !self.deltas_to_queue_for(keys).is_empty() || self.will_wait_for_leader(keys, mode.queue_mode()) {
-            return false;
+            return;
         }
         self.settle_intention_locks(|key| keys.contains(key));
         let wanted = self.state().still_to_request(keys, mode.queue_mode(), mode == LockMode::Write);
         let backs_off = self.backs_off(keys);
         let (topology, mode) = (self.database.topology(), mode.queue_mode());
-        let Some(keys) = by_partition(&wanted, &topology).next() else { return false };
+        let Some(keys) = by_partition(&wanted, &topology).next() else { return };
         let is_known = self.state().queue_entries.ahead.as_mut().is_some_and(|ahead| {
             ahead.is_reached |= ahead.covers(keys, mode);
             ahead.covers(keys, mode)
         });
         let Some(owner) = topology.checkers.get(keys[0]).1.filter(|_| self.has_snapshot() && !is_known)
         else {
-            return false;
+            return;
         };
         let is_newcomer = self.state().queue_entries.is_empty();
         // A checker that is behind hears only of the rows that turn out to be wanted.
         if is_newcomer && !self.database.backlog(owner.node, Backlog::try_admit) {
-            return false;
+            return;
         }
         // Any other could be in a deadlock, and must hear at once whom it waits for.
         let wait = if is_newcomer && !backs_off { WaitLimit::UntilChanged } else { WaitLimit::None };
         let (request, mut pending) = (self.enter_queues(owner.node, keys, mode), PendingRequest::default());
         let check = self.check_with_lock_request(owner.node, keys, mode);
         pending.ask(&self.database, owner.node, Question::Lock { request, wait, check });
-        self.state().queue_entries.ahead = Some(Ahead::new(keys, mode, pending, is_reached));
-        true
+        self.state().queue_entries.ahead = Some(Ahead::new(keys, mode, pending, true));
     }
 
     /// Takes back what was requested ahead. Must come before a wait that no search for deadlocks can see.

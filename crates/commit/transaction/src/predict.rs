@@ -57,13 +57,20 @@ struct Shape {
 }
 
 /// Whose statement begins.
+///
+/// A `viewpoint` stands for all besides its text that decides which tables a statement names and may use. What is learned
+/// from one is never applied to another, not even in a routine that is called from both.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Sender {
     /// The client's, which may write or lock.
-    Writer,
+    Writer {
+        viewpoint: u64,
+    },
     /// The client's, which does neither. It may be made to queue for a row that the transaction tends to write, and so
     /// fail with [`crate::Error::Rerun`].
-    Reader,
+    Reader {
+        viewpoint: u64,
+    },
     Routine,
 }
 
@@ -73,6 +80,8 @@ pub(crate) struct Predictor {
     /// The parameters of its statements so far.
     values: Values,
     first_shape: u64,
+    /// That of the client's latest statement.
+    viewpoint: u64,
     last_statement: Option<u64>,
     /// The name of the running statement's shape, and the shape if it is known.
     shape: Option<(u64, Option<Arc<Shape>>)>,
@@ -162,7 +171,7 @@ impl Transaction {
             return;
         }
         let name = self.reach_statement(statement, parameters);
-        if sender == Sender::Reader {
+        if matches!(sender, Sender::Reader { .. }) {
             self.begin_query(name);
         }
     }
@@ -173,7 +182,7 @@ impl Transaction {
         let (id, snapshot, predictor) = (state.id, state.snapshot(), &mut state.predictor);
         let previous = predictor.last_statement.replace(statement);
         let hasher = foldhash::fast::FixedState::default();
-        let name = hasher.hash_one((previous, statement));
+        let name = hasher.hash_one((predictor.viewpoint, previous, statement));
         let is_complete = predictor.foresight == Foresight::Complete && predictor.has_checked_ahead;
         if is_complete && predictor.lesson.is_none() || predictor.foresight == Foresight::Ended {
             (predictor.shape, predictor.foresight) = (Some((name, None)), Foresight::Ended);
@@ -293,7 +302,8 @@ impl Transaction {
 impl Predictor {
     /// Returns whether the statement is followed.
     fn begin_statement(&mut self, sender: Sender) -> bool {
-        if sender != Sender::Routine {
+        if let Sender::Writer { viewpoint } | Sender::Reader { viewpoint } = sender {
+            self.viewpoint = viewpoint;
             (self.statements, self.inner_statements, self.outer) =
                 (self.statements.saturating_add(1), 0, None);
             return true;

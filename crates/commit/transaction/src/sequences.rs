@@ -114,9 +114,15 @@ impl Owners {
 
 impl Transaction {
     /// Asks the owner of the sequence at `key` for up to `count` numbers. The request leaves without being awaited.
-    pub fn draw(&self, key: Key, count: u32) -> impl Future<Output = Result<FromOwner>> {
+    /// `written` gives the relations for which others are shown the transaction as a writer.
+    pub fn draw(
+        &self,
+        key: Key,
+        count: u32,
+        written: impl FnOnce() -> Vec<u32>,
+    ) -> impl Future<Output = Result<FromOwner>> {
         match self.state().membership.has_company() {
-            true => Either::Left(Box::pin(self.draw_in_group(key, count))),
+            true => Either::Left(Box::pin(self.draw_in_group(key, count, written()))),
             false => Either::Right(self.ask_owner_to_draw(key, count)),
         }
     }

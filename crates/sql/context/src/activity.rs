@@ -104,7 +104,7 @@ impl Listed {
         SessionReport { waits_for_lock: self.awaited_lock(), ..self.brief_report() }
     }
 
-    /// Leaves out the lock that it waits for, which takes a search of all its locks.
+    /// Leaves out the lock that it waits for.
     fn brief_report(&self) -> SessionReport {
         let (context, idle) = (&self.context, self.context.activity.idle.get());
         let query = context.activity.query.borrow();

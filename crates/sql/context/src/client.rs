@@ -53,6 +53,15 @@ pub trait Host {
         self.survey(question)
     }
 
+    /// The same, for this gateway and those named.
+    fn survey_among(
+        &self,
+        question: &Question,
+        _gateways: Vec<protocol::NodeId>,
+    ) -> LocalBoxFuture<'static, Survey> {
+        self.survey(question)
+    }
+
     /// In whose name this thread takes passes. Without one, every statement asks about its rights.
     fn holder(&self) -> Option<PassHolder> {
         None

@@ -17,7 +17,7 @@ mod succession;
 use std::rc::Rc;
 use std::time::Duration;
 
-use catalog::{Object, Oid, Privileges, SEQUENCES, Sequence};
+use catalog::{Catalog, Object, Oid, Privileges, SEQUENCES, Sequence};
 use futures_util::future::try_join_all;
 use planner::expression::Effect;
 use planner::plan::no_delta::NoDelta;
@@ -77,6 +77,15 @@ pub async fn call(
     let Some(Object::Sequence(sequence)) = context.catalog().get(oid).cloned() else {
         return Err(Error::new(code::WRONG_OBJECT_TYPE, format!("relation {oid} is not a sequence")).into());
     };
+    let is_anothers =
+        |it: &Catalog| it.is_temporary(sequence.schema) && it.temporary_schema != Some(sequence.schema);
+    if is_anothers(&context.catalog()) {
+        if effect == Effect::LastDrawn {
+            return Ok(Value::Null);
+        }
+        let message = "cannot access temporary sequences of other sessions";
+        return Err(Error::new(code::FEATURE_NOT_SUPPORTED, message).into());
+    }
     context.confirm_rights_to(transaction, oid).await?;
     authorize(context, effect, &sequence, arguments)?;
     let shows_order = match effect {
@@ -103,7 +112,7 @@ pub async fn call(
     match effect {
         Effect::NextValue => {
             context.check_may_write_in(sequence.schema, "nextval()")?;
-            context.activity.relations.note_writer(oid);
+            context.activity.relations.note_sequence(oid);
             if context.locks_keys() {
                 rarely(|| table_locks::queue_as_drawer(context, transaction, oid)).await?;
             }
@@ -126,7 +135,7 @@ pub async fn call(
         }
         Effect::SetValue => {
             context.check_may_write_in(sequence.schema, "setval()")?;
-            context.activity.relations.note_writer(oid);
+            context.activity.relations.note_sequence(oid);
             let (last, called) = (arguments[1].int(), arguments.get(2).is_none_or(Value::bool));
             let to_do = context.effects.borrow_mut().set_to_do(&sequence, (last, called));
             let went_back = match to_do {

@@ -229,6 +229,7 @@ impl Conversation<'_> {
             };
             let ends_exchange = matches!(tag, frontend::SYNC | frontend::QUERY | frontend::FUNCTION_CALL);
             if let Err(error) = outcome {
+                let error = boxed(|| self.session.settle_answers_before(error, &mut self.socket)).await;
                 self.fail(error)?;
                 skipping = !ends_exchange;
             }
@@ -373,9 +374,7 @@ impl Conversation<'_> {
                     frontend::show_binds(socket.unread(), session);
                 }
                 if !sync_follows && session.is_between_transactions() {
-                    frontend::last_of_pipeline(socket.unread())
-                        .into_iter()
-                        .for_each(|it| session.note_whole_pipeline(it));
+                    frontend::rest_of_pipeline(socket.unread()).inspect(|it| session.note_whole_pipeline(it));
                 }
                 let note = session.note_of_portal(portal);
                 let shape: Option<Rc<Shape>> = note.and_then(|note| note.clone().downcast().ok());

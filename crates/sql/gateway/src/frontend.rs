@@ -132,11 +132,11 @@ pub fn show_binds(mut input: &[u8], session: &mut session::Session) {
     }
 }
 
-/// The last statement that `input` runs, if it has all of a short pipeline, which does nothing but run statements in the unnamed
-/// portal. That is its name, and its text if the pipeline prepares it.
-pub fn last_of_pipeline(mut input: &[u8]) -> Option<(&str, Option<&str>)> {
+/// The statements that `input` runs, if it has all of a short pipeline, which does nothing but run statements in the unnamed
+/// portal. Each has its name, and its text if the pipeline prepares it.
+pub fn rest_of_pipeline(mut input: &[u8]) -> Option<Vec<(&str, Option<&str>)>> {
     const MOST_MESSAGES: usize = 256;
-    let (mut parsed, mut bound, mut last) = (None, None, None);
+    let (mut parsed, mut bound, mut statements) = (None, None, Vec::new());
     for _ in 0..MOST_MESSAGES {
         let (&[tag, ref length @ ..], rest) = input.split_first_chunk::<5>()?;
         let (body, rest) = rest.split_at_checked((u32::from_be_bytes(*length) as usize).checked_sub(4)?)?;
@@ -145,9 +145,9 @@ pub fn last_of_pipeline(mut input: &[u8]) -> Option<(&str, Option<&str>)> {
             Request::Bind(Bind { portal: "", statement, .. }) => {
                 bound = Some((statement, parsed.filter(|_| statement.is_empty())))
             }
-            Request::Execute { portal: "", max_rows: 0 } => last = Some(bound.take()?),
+            Request::Execute { portal: "", max_rows: 0 } => statements.push(bound.take()?),
             Request::Describe(_) => {}
-            Request::Sync => return last,
+            Request::Sync => return Some(statements),
             _ => return None,
         }
         input = rest;

@@ -61,7 +61,12 @@ pub async fn greet(
             (Ok(CANCEL_REQUEST), _) => {
                 let key = CancelKey { process_id: body.u32().ok()? as i32, secret: body.u32().ok()? as i32 };
                 // A load balancer may have sent it to any gateway.
-                survey::ask_everyone(&worker.crew, Question::Stop(key, Stop::Statement), 0).await;
+                survey::ask_everyone(
+                    &worker.crew,
+                    Question::Stop(key, Stop::Statement),
+                    survey::Addressees::AllAsOf(0),
+                )
+                .await;
                 return None;
             }
             (Ok(_), Some(_)) if !socket.is_private => {

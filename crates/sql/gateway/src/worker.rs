@@ -329,13 +329,21 @@ impl Worker {
         };
         let (mut lobby, mut next_look) = (Lobby::new(), pin!(tokio::time::sleep(Duration::ZERO)));
         poll_fn(|task| {
+            let mut pause_at = None;
             while let Poll::Ready(Some(command)) = inbox.poll_recv(task) {
+                let pause_at =
+                    *pause_at.get_or_insert_with(|| tokio::time::Instant::now() + timing::RESOLUTION);
                 match command {
                     Command::Serve(arrival) => lobby.enter(arrival),
                     // Whoever asked may have given up.
                     Command::Answer(_, asker) if asker.is_closed() => {}
                     Command::Answer(question, asker) => _ = asker.send(self.answer(&question)),
                     Command::Shed(balancer, count) => self.shed(balancer, count),
+                }
+                // Commands may come as fast as they are done, and the sessions must run in between.
+                if tokio::time::Instant::now() >= pause_at {
+                    task.waker().wake_by_ref();
+                    break;
                 }
             }
             lobby.turn_away_overdue();
@@ -524,6 +532,19 @@ impl session::Host for Machine {
 
     fn survey_as_of(&self, question: &Question, topology_version: u64) -> LocalBoxFuture<'static, Survey> {
         let (crew, question) = (self.0.clone(), question.clone());
-        Box::pin(async move { survey::ask_everyone(&crew, question, topology_version).await })
+        Box::pin(async move {
+            survey::ask_everyone(&crew, question, survey::Addressees::AllAsOf(topology_version)).await
+        })
+    }
+
+    fn survey_among(
+        &self,
+        question: &Question,
+        gateways: Vec<protocol::NodeId>,
+    ) -> LocalBoxFuture<'static, Survey> {
+        let (crew, question) = (self.0.clone(), question.clone());
+        Box::pin(
+            async move { survey::ask_everyone(&crew, question, survey::Addressees::Only(gateways)).await },
+        )
     }
 }

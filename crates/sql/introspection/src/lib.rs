@@ -108,7 +108,10 @@ pub async fn rows(
         "pg_authid" | "pg_shadow" => catalog_view.pg_authid(&mut rows)?,
         "pg_settings" => catalog_view.pg_settings(&mut rows)?,
         "pg_stat_replication" => catalog_view.pg_stat_replication(&mut rows).await?,
-        "pg_locks" => activity::pg_locks(context.locks_and_holders(needs_all_writers).await?, &mut rows),
+        "pg_locks" => {
+            let locks = context.locks_and_holders(needs_all_writers).await;
+            activity::pg_locks(locks.map_err(|failure| failure.into_error(context))?, &mut rows)
+        }
         _ if table.schema() == PG_CATALOG => catalog_view.pg_catalog(&mut rows),
         _ => catalog_view.information_schema(&mut rows),
     }

@@ -427,7 +427,6 @@ impl Session {
             client.empty();
         }
         self.is_in_script = statements.len() > 1;
-        self.ending = statements.last().map(|last| group::Ending::of(&last.syntax)).unwrap_or_default();
         // The statement that began the transaction, if it is in this script, where its output starts, and the session then.
         let (mut restart, mut attempt, mut next) = (None::<(usize, u64, Mark, HeldCursors)>, 0, 0);
         // The statement that last met a conflict, and the time that it had left.
@@ -441,6 +440,7 @@ impl Session {
             self.close_portal("");
             if self.is_between_transactions() && restart.as_ref().is_none_or(|(first, ..)| *first != next) {
                 self.context.forget_effects();
+                self.ending = group::Ending::of(statements[next + 1..].iter().map(|it| &it.syntax));
                 restart =
                     Some((next, client.position(), self.context.mark(), HeldCursors::among(&self.portals)));
                 (had_portals, renamed) = (self.portals.iter().any(|portal| !portal.committed), Vec::new());
@@ -479,7 +479,7 @@ impl Session {
                         && statements[first..=next]
                             .iter()
                             .all(|it| run::can_repeat(it) && !(had_portals && uses_portals(it)))
-                        && self.make_way(&failure, &mut attempt).await
+                        && self.make_way(&failure, &mut attempt).await?
                         && client.rewind(position) =>
                 {
                     self.rollback();

@@ -357,3 +357,169 @@ fn a_transaction_that_waits_for_its_leader_is_seen_to_wait_for_the_holder() {
     };
     assert_eq!(world.cluster.block_on(join(join(crowd(), follow), watch)).1, "t");
 }
+
+/// Has `members` run as a group at tier 1, in their order, once a holder of that row has run `ending`. Each is given a
+/// connection, and must begin at once. `meanwhile` begins when the holder has ended.
+fn in_group<const N: usize, T>(
+    world: &mut World,
+    ending: &str,
+    member: impl AsyncFn(usize, &mut Connection) -> String,
+    meanwhile: impl AsyncFnOnce(&mut Connection, &[session::Canceller]) -> T,
+) -> ([String; N], T) {
+    let (mut holder, gateway, take) = (world.connect(), world.connect(), take());
+    world.cluster.block_on(join_all((0..4).map(async |_| gateway.neighbour().ask(&take).await)));
+    world.ask(&mut holder, &format!("BEGIN; {take}"));
+    let mut connections = [(); N].map(|()| gateway.neighbour());
+    let cancellers = connections.each_ref().map(|it| it.session.canceller());
+    let members = join_all(connections.iter_mut().enumerate().map(async |(place, connection)| {
+        connection.wait(10 * place as u64).await;
+        member(place, connection).await
+    }));
+    let release = async {
+        holder.wait(10 * N as u64 + 20).await;
+        holder.run(ending).await.unwrap();
+        meanwhile(&mut holder, &cancellers).await
+    };
+    let (answers, found) = world.cluster.block_on(join(members, release));
+    (answers.try_into().unwrap(), found)
+}
+
+fn take() -> String {
+    TAKE.replace("$tier", "1")
+}
+
+/// It takes about a millisecond for each ten `lookups`.
+fn dawdling(lookups: u32) -> String {
+    format!(
+        "CREATE FUNCTION dawdle() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+           FOR n IN 1..{lookups} LOOP PERFORM FROM tickets WHERE buyer = n; END LOOP; RETURN 0; END $$"
+    )
+}
+
+#[test]
+fn a_follower_sees_a_state_that_the_database_has_had() {
+    for look in [
+        "SELECT spent FROM wallets WHERE id = 3",
+        "SELECT count(*) FROM (SELECT FROM wallets WHERE spent = 1 AND id = 3 FOR UPDATE SKIP LOCKED) w",
+    ] {
+        let mut world = world(1);
+        world.set_up(&dawdling(200));
+        let texts = [take(), format!("{}; {look}; SELECT dawdle()", take())];
+        let member = async |place: usize, it: &mut Connection| it.run(&texts[place]).await.unwrap().join(" ");
+        // This commits while the group runs, so the follower may not see the leader's commit without it.
+        let spend = async |other: &mut Connection, _: &[_]| {
+            other.wait(10).await;
+            other.ask("INSERT INTO wallets VALUES (10, 0); DELETE FROM wallets WHERE id = 3; INSERT INTO wallets VALUES (3, 1)").await;
+            sold(other).await
+        };
+        let ([_, follower], sold_then) = in_group(&mut world, "COMMIT", member, spend);
+        assert_eq!(sold_then, 5, "the leader was not waiting for its follower");
+        let numbers = Vec::from_iter(follower.split(' ').filter(|it| it.parse::<u32>().is_ok()));
+        assert_eq!(numbers[1], "1", "{look}: {follower}");
+    }
+}
+
+#[test]
+fn only_a_first_statement_follows() {
+    let search = "SELECT count(*) FROM (SELECT FROM tickets FOR UPDATE SKIP LOCKED) free";
+    let texts =
+        [take(), format!("{search}; UPDATE tiers SET sold = sold + 1 WHERE id = 1 RETURNING sold / 100")];
+    let member = async |place: usize, it: &mut Connection| it.ask(&texts[place]).await;
+    let ending = "INSERT INTO tickets VALUES (1); UPDATE tiers SET sold = 100 WHERE id = 1; COMMIT";
+    let mut world = world(1);
+    let mut holder = world.connect();
+    let ([_, second], ()) = in_group(&mut world, ending, member, async |_, _| {});
+    assert_eq!(second, "1; ?column?:int4; 1");
+    assert_eq!(world.ask(&mut holder, "SELECT sold FROM tiers WHERE id = 1"), "102");
+}
+
+#[test]
+fn a_member_that_is_cancelled_is_answered_at_once_and_with_its_locks_free() {
+    let mut world = world(1);
+    world.set_up(&dawdling(4000));
+    let (rival, clock) = (std::cell::RefCell::new(Some(world.connect())), world.cluster.clock());
+    let cancelled_at = Cell::new(Time::NEVER);
+    let member = async |place: usize, it: &mut Connection| {
+        if place == 1 {
+            return it.ask(&format!("{}; SELECT dawdle()", take())).await;
+        }
+        let told = it.ask(&format!("{}; UPDATE wallets SET spent = 1 WHERE id = 3", take())).await;
+        assert!(
+            clock.now() - cancelled_at.get() < Duration::from_millis(20),
+            "it has waited for its follower"
+        );
+        let mut rival = rival.take().unwrap();
+        format!("{told}, {}", rival.ask("SELECT id FROM wallets WHERE id = 3 FOR UPDATE NOWAIT").await)
+    };
+    let cancel = async |other: &mut Connection, members: &[session::Canceller]| {
+        other.wait(50).await;
+        cancelled_at.set(clock.now());
+        members[0].cancel();
+    };
+    let ([first, second], ()) = in_group(&mut world, "COMMIT", member, cancel);
+    assert_eq!([first, second], ["ERROR 57014, 3", "6; dawdle:int4; 0"]);
+}
+
+#[test]
+fn a_transaction_that_could_not_be_run_again_joins_no_group() {
+    let take = take();
+    for (text, answer) in [
+        (format!("BEGIN; {take}; COMMIT AND CHAIN; COMMIT"), "BEGIN; sold:int4; 7; COMMIT; COMMIT"),
+        (format!("{take}; COPY tickets FROM STDIN"), "7; COPY 0"),
+        (format!("{take}; DISCARD SEQUENCES"), "7; DISCARD SEQUENCES"),
+    ] {
+        let member = async |place: usize, it: &mut Connection| it.ask([&take, &text][place]).await;
+        assert_eq!(in_group::<2, _>(&mut world(1), "COMMIT", member, async |_, _| {}).0[1], answer);
+    }
+}
+
+#[test]
+fn a_pipeline_gets_its_answers_up_to_the_message_that_fails() {
+    let take = take();
+    for (later, values, answer) in [
+        ("DEALLOCATE ALL", vec![], "7; UPDATE 1; DEALLOCATE ALL; None"),
+        ("SELECT $1::int", vec!["seven".to_owned()], "7; UPDATE 1; Some(\"22P02\")"),
+    ] {
+        let member = async |place: usize, it: &mut Connection| {
+            let (steps, mut transcript) = ([(&*take, &[][..]), (later, &values[..])], Transcript::default());
+            let error = it.pipeline(&steps[..=place], &mut transcript).await.err();
+            format!("{}; {:?}", transcript.lines.join("; "), error.map(|it| it.code.to_string()))
+        };
+        assert_eq!(in_group::<2, _>(&mut world(1), "COMMIT", member, async |_, _| {}).0[1], answer);
+    }
+}
+
+#[test]
+fn a_group_gives_back_the_numbers_that_its_members_have_not_used() {
+    let (mut world, enter) = (world(1), "INSERT INTO entries (tier) VALUES (1)");
+    let mut owner = world.set_up(&[enter; 20].join("; "));
+    let texts = [format!("{}; {enter}", take()), take(), take()];
+    let member = async |place: usize, it: &mut Connection| it.ask(&texts[place]).await;
+    in_group::<3, _>(&mut world, "COMMIT", member, async |_, _| {});
+    assert_eq!(world.ask(&mut owner, &format!("{enter} RETURNING id")), "22");
+}
+
+#[test]
+fn a_followers_number_is_drawn_only_once_its_table_has_a_writer() {
+    let mut world = world(1);
+    world.set_up(&format!(
+        "{}; CREATE TABLE outbox (id int PRIMARY KEY DEFAULT nextval('entries_id_seq')); {}",
+        dawdling(300),
+        ["INSERT INTO entries DEFAULT VALUES"; 20].join("; ")
+    ));
+    let send = "INSERT INTO outbox DEFAULT VALUES RETURNING id";
+    let texts = [
+        format!("{}; INSERT INTO entries DEFAULT VALUES; SELECT dawdle()", take()),
+        format!("{}; {send}", take()),
+    ];
+    let member =
+        async |place: usize, it: &mut Connection| it.run(&texts[place]).await.unwrap().pop().unwrap();
+    let poll = async |other: &mut Connection, _: &[_]| {
+        other.wait(15).await;
+        let writers = "SELECT count(*) FROM pg_locks WHERE relation = 'outbox'::regclass";
+        (other.ask(send).await, other.ask(writers).await)
+    };
+    let ([_, later], (seen, writers)) = in_group(&mut world, "COMMIT", member, poll);
+    assert_eq!(writers, "0");
+    assert!(later.parse::<u32>().unwrap() > seen.parse().unwrap(), "{later} has filled a gap before {seen}");
+}

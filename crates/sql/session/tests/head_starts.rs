@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use futures_util::future::join;
 use protocol::Node;
-use session::Formats;
 use simulator::{Disturbance, Effect};
 use transaction::Isolation;
 
@@ -21,8 +21,10 @@ const SHOP: &str = "
     CREATE FUNCTION buy(seat int, payer int, new_order int, way text) RETURNS int LANGUAGE plpgsql AS $$
     DECLARE due int; found_left int := -1;
     BEGIN
+        IF way = 'idle' THEN PERFORM pg_sleep(2); RETURN -4; END IF;
         UPDATE seats SET sold_to = new_order WHERE number = seat AND sold_to IS NULL RETURNING price INTO due;
         IF NOT FOUND THEN RETURN 0; END IF;
+        IF way = 'slow' THEN PERFORM pg_sleep(2); END IF;
         UPDATE wallets SET balance = balance - due WHERE account = payer;
         INSERT INTO orders VALUES (new_order, payer);
         IF way = 'look' THEN SELECT remaining INTO found_left FROM stock WHERE event = 7; END IF;
@@ -69,33 +71,13 @@ impl Shop {
     /// As a gateway runs one that has arrived whole.
     fn pipeline(&mut self) {
         let [seat, payer, order] = self.next_keys();
-        let steps: [(&str, &[&String]); 4] = [
-            ("UPDATE seats SET sold_to = 1 WHERE number = $1 AND sold_to IS NULL", &[&seat]),
-            ("UPDATE wallets SET balance = balance - 10 WHERE account = $1", &[&payer]),
-            ("INSERT INTO orders VALUES ($1, $2)", &[&order, &payer]),
+        let steps: [(&str, &[String]); 4] = [
+            ("UPDATE seats SET sold_to = 1 WHERE number = $1 AND sold_to IS NULL", &[seat]),
+            ("UPDATE wallets SET balance = balance - 10 WHERE account = $1", std::slice::from_ref(&payer)),
+            ("INSERT INTO orders VALUES ($1, $2)", &[order, payer.clone()]),
             ("UPDATE stock SET remaining = remaining - 1 WHERE event = 7", &[]),
         ];
-        let steps =
-            steps.map(|(text, values)| (text, Vec::from_iter(values.iter().map(|it| Some(it.as_bytes())))));
-        let (session, client, formats) =
-            (&mut self.fan.session, &mut Transcript::default(), Formats::default());
-        self.world.cluster.block_on(async {
-            for (text, _) in &steps {
-                if session.exchangeable(text).is_none() {
-                    session.prepare(text, text, &[]).await.unwrap();
-                }
-            }
-            for (place, (text, values)) in steps.iter().enumerate() {
-                session.bind("", text, values, &formats, formats.clone()).await.unwrap();
-                if session.begin_foreseeing() {
-                    steps[place + 1..]
-                        .iter()
-                        .for_each(|(text, values)| _ = session.foresee((text, None), values, &formats));
-                }
-                session.execute("", 0, place + 1 == steps.len(), client).await.unwrap();
-            }
-            session.sync(client).await.unwrap();
-        });
+        self.world.cluster.block_on(self.fan.pipeline(&steps, &mut Transcript::default())).unwrap();
     }
 
     fn rival(&mut self, text: &str) -> String {
@@ -219,5 +201,65 @@ fn a_call_sees_what_another_gateway_has_just_committed() {
         let mut shop = Shop::practised(|shop| drop(shop.call("")));
         assert!(!shop.rival(change).contains("ERROR"));
         assert_eq!(shop.call(""), answer, "after {change}");
+    }
+}
+
+/// What the rival is told about the next seat, so many microseconds after a call that has a head start. Also how long that took.
+fn beside_call(way: &str, delay: u64, text: &str) -> (String, Duration) {
+    let mut shop = Shop::practised(|shop| drop(shop.call("")));
+    let (before, clock) = (shop.count("head_starts_total"), shop.world.cluster.clock());
+    let call = format!("SELECT buy(120, 1120, 5120, '{way}')");
+    let ask = async {
+        clock.sleep(Duration::from_micros(delay)).await;
+        let began = clock.now();
+        (shop.rival.ask(text).await, clock.now() - began)
+    };
+    let told = shop.world.cluster.block_on(join(shop.fan.ask(&call), ask)).1;
+    assert!(delay < 100_000 || shop.count("head_starts_total") == before + 1, "it has had no head start");
+    told
+}
+
+const SKIPPING: &str = "SELECT number FROM seats WHERE number = 120 FOR UPDATE SKIP LOCKED";
+const NOT_WAITING: &str = "SELECT number FROM seats WHERE number = 120 FOR UPDATE NOWAIT";
+
+#[test]
+fn nobody_notices_a_lock_that_is_only_foreseen() {
+    for (text, answer) in [
+        (SKIPPING, "120"),
+        (NOT_WAITING, "120"),
+        ("UPDATE seats SET price = 11 WHERE number = 120", "UPDATE 1"),
+        ("UPDATE seats SET price = price + 1 WHERE number = 120", "UPDATE 1"),
+        ("SELECT count(*) FROM pg_locks WHERE locktype = 'tuple'", "0"),
+    ] {
+        for delay in [0, 200, 500, 1000, 500_000] {
+            let (told, time) = beside_call("idle", delay, text);
+            assert_eq!(told, answer, "{text}, after {delay} µs");
+            assert!(time < Duration::from_millis(250), "{text}, after {delay} µs, took {time:?}");
+        }
+    }
+}
+
+#[test]
+fn a_foreseen_lock_is_a_real_one_once_it_is_wanted() {
+    for (text, answer) in [(SKIPPING, ""), (NOT_WAITING, "ERROR 55P03")] {
+        let (told, time) = beside_call("slow", 500_000, text);
+        assert_eq!(told, answer);
+        assert!(time < Duration::from_millis(50), "{text} took {time:?}");
+    }
+    let sell = "UPDATE seats SET sold_to = 1 WHERE number = 120 AND sold_to IS NULL";
+    let (told, time) = beside_call("slow", 500_000, sell);
+    assert!(told == "UPDATE 0" && time > Duration::from_secs(1), "{told} after {time:?}");
+}
+
+#[test]
+fn nothing_is_foreseen_from_another_roles_calls_or_another_paths() {
+    for change in ["SET ROLE clerk", "SET search_path = elsewhere, public"] {
+        let mut shop = Shop::practised(|shop| drop(shop.call("")));
+        shop.rival("CREATE ROLE clerk; GRANT ALL ON ALL TABLES IN SCHEMA public TO clerk");
+        (0..20).for_each(|_| drop(shop.call("")));
+        assert_eq!(shop.world.ask(&mut shop.fan, change), "SET");
+        let before = shop.count("head_starts_total");
+        (0..3).for_each(|_| assert_eq!(shop.call(""), "-1"));
+        assert_eq!(shop.count("head_starts_total"), before, "after {change}");
     }
 }

@@ -1,10 +1,12 @@
 //! `pg_locks` shows a writer for as long as a number that it has drawn may yet appear.
 
-use futures_util::future::join3;
-use protocol::ClusterVersion;
-use simulator::Cluster;
+use std::time::Duration;
 
-use crate::support::World;
+use futures_util::future::{Either, join, join3, select};
+use protocol::{ClusterVersion, NodeId, NodeSpec, Role};
+use simulator::{Cluster, Disturbance, Effect};
+
+use crate::support::{Transcript, World};
 
 const SHOP: &str = "CREATE TABLE outbox (id bigserial PRIMARY KEY);
                     CREATE TABLE wallets (id int PRIMARY KEY, balance int); INSERT INTO wallets VALUES (1, 100)";
@@ -62,4 +64,73 @@ fn nobody_is_told_that_a_silent_gateway_has_no_writers() {
     assert_eq!(questions.map(|it| world.ask(&mut poller, it)), ["ERROR 40001", "ERROR 40001", "0"]);
     world.silent_gateways.borrow_mut().clear();
     assert_eq!(world.ask(&mut poller, WRITERS), "0");
+}
+
+#[test]
+fn a_pipeline_takes_no_number_for_an_insert_that_has_not_begun() {
+    let mut world = World::new();
+    let mut writer = world.set_up(&format!("{SHOP}; CREATE TABLE lines (id serial PRIMARY KEY, note text)"));
+    let mut other = world.connect();
+    let (line, event) =
+        ("INSERT INTO lines (note) VALUES (pg_sleep($1::int)::text)", "INSERT INTO outbox DEFAULT VALUES");
+    let mut send = async |seconds: &str| {
+        writer
+            .pipeline(&[(line, &[seconds.to_owned()]), (event, &[])], &mut Transcript::default())
+            .await
+            .unwrap()
+    };
+    (0..3).for_each(|_| world.cluster.block_on(send("0")));
+    let draw = async {
+        other.wait(500).await;
+        other.ask(&format!("{event} RETURNING id")).await
+    };
+    assert_eq!(world.cluster.block_on(join(send("1"), draw)).1, "4");
+}
+
+#[test]
+fn a_writer_whose_session_is_gone_has_its_outcome_before_it_is_left_out() {
+    let mut world = World::on(Cluster::start_adjusted(|settings| {
+        settings.gateway.least_deadline = Duration::from_secs(1);
+    }));
+    let (mut poller, mut writer) = (world.set_up(SHOP), world.connect());
+    world.ask(&mut writer, "BEGIN; INSERT INTO outbox DEFAULT VALUES");
+    world.ask(&mut poller, "INSERT INTO outbox DEFAULT VALUES");
+    let (from, to) =
+        (vec![world.gateway_of(&writer)], world.cluster.topology().nodes_in(Role::Journal).collect());
+    let until = world.cluster.clock().now() + Duration::from_millis(150);
+    world.cluster.world.network.disturb(Disturbance { from, to, effect: Effect::Hold, until });
+    let ended = world.cluster.block_on(select(Box::pin(writer.ask("COMMIT")), Box::pin(poller.wait(20))));
+    assert!(matches!(ended, Either::Right(_)), "it has committed already");
+    drop(ended);
+    drop(writer.session);
+    assert_eq!(world.ask(&mut poller, WRITERS), "0");
+    assert_eq!(world.ask(&mut poller, "SELECT count(*) FROM outbox"), "2");
+}
+
+#[test]
+fn a_gateway_that_has_left_the_cluster_commits_nothing() {
+    const GATEWAY: NodeId = NodeId(9000);
+    let mut world = World::on(Cluster::start_adjusted(|settings| {
+        settings.gateway.least_deadline = Duration::from_secs(1);
+        settings.gateway.subscriber.host = Some(GATEWAY);
+    }));
+    world.cluster.rearrange(|topology| {
+        let spec = topology.nodes.values().next().unwrap().clone();
+        topology.nodes.insert(GATEWAY, NodeSpec { role: Role::Gateway, ..spec });
+    });
+    let (mut poller, mut idle, mut committing) = (world.set_up(SHOP), world.connect(), world.connect());
+    for writer in [&mut idle, &mut committing] {
+        world.ask(writer, "BEGIN; INSERT INTO outbox DEFAULT VALUES");
+    }
+    // One's entry is on its way during the change.
+    let (from, to) =
+        (vec![world.gateway_of(&committing)], world.cluster.topology().nodes_in(Role::Journal).collect());
+    let until = world.cluster.clock().now() + Duration::from_millis(200);
+    world.cluster.world.network.disturb(Disturbance { from, to, effect: Effect::Hold, until });
+    let mut commit = Box::pin(committing.ask("COMMIT"));
+    world.cluster.block_on(select(&mut commit, Box::pin(poller.wait(20))));
+    world.cluster.rearrange(|topology| drop(topology.nodes.remove(&GATEWAY)));
+    assert!(world.cluster.clock().now() < until, "its entry has arrived before the change");
+    assert_eq!([world.cluster.block_on(commit), world.ask(&mut idle, "COMMIT")], ["ERROR 40001"; 2]);
+    assert_eq!(world.ask(&mut poller, "SELECT count(*) FROM outbox"), "0");
 }

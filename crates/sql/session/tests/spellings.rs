@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use futures_util::future::{join_all, select};
-use session::Formats;
 use simulator::{Cluster, Dice};
 
 use crate::support::{Connection, Transcript, World};
@@ -22,6 +21,13 @@ const RECEIPT: &str = r#"INSERT INTO receipts ("order") VALUES ($1)"#;
 const PAY: &str = "UPDATE fans SET credit = credit - $1 WHERE id = $2";
 const TAKE: &str = "UPDATE blocks SET free = free - $1 WHERE id = $2";
 
+const LOCKING_PAY: &str = "UPDATE fans SET credit = credit - $1 WHERE id = $2 RETURNING credit";
+const SELL: &str =
+    "CREATE OR REPLACE FUNCTION sell(id bigint, fan int, block int, places int, total bigint) RETURNS void
+    LANGUAGE sql AS $$ UPDATE fans SET credit = credit - total WHERE id = fan RETURNING credit;
+        INSERT INTO orders VALUES (id, fan, block, places, total, 'plain');
+        UPDATE blocks SET free = free - places WHERE id = block $$";
+
 type Step<'a> = (&'a str, &'a [u64]);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -32,6 +38,9 @@ enum Spelling {
     Locked,
     Ordered,
     OrderedSteps,
+    /// These lock a row that nobody else wants, and all their keys follow from their parameters.
+    Call,
+    Keyed,
 }
 
 struct Buyer {
@@ -44,46 +53,17 @@ struct Buyer {
 impl Buyer {
     /// Sends the steps at once, and returns the last one's answer. `None` after a conflict.
     async fn send(&mut self, steps: &[Step<'_>]) -> Option<Vec<u64>> {
-        let (session, client, formats) =
-            (&mut self.connection.session, &mut self.transcript, Formats::default());
         let texts = Vec::from_iter(steps.iter().map(|it| Vec::from_iter(it.1.iter().map(u64::to_string))));
-        let values =
-            Vec::from_iter(texts.iter().map(|it| Vec::from_iter(it.iter().map(|it| Some(it.as_bytes())))));
-        let start = client.lines.len();
-        let run = async {
-            for (text, _) in steps {
-                if session.exchangeable(text).is_none() {
-                    session.prepare(text, text, &[]).await?;
-                }
-            }
-            for (place, (text, _)) in steps.iter().enumerate() {
-                let is_last = place + 1 == steps.len();
-                session.bind("", text, &values[place], &formats, formats.clone()).await?;
-                if !is_last && session.begin_foreseeing() {
-                    for later in place + 1..steps.len() {
-                        session.foresee((steps[later].0, None), &values[later], &formats);
-                    }
-                }
-                if !is_last && session.is_between_transactions() {
-                    session.note_whole_pipeline((steps[steps.len() - 1].0, None));
-                }
-                session.execute("", 0, is_last, client).await?;
-            }
-            session.sync(client).await
-        };
-        let done = run.await;
-        if let Err(error) = &done {
+        let sent = Vec::from_iter(steps.iter().zip(&texts).map(|(step, values)| (step.0, &values[..])));
+        let start = self.transcript.lines.len();
+        let done = self.connection.pipeline(&sent, &mut self.transcript).await;
+        if let Err(error) = done {
             assert!(error.code.to_string().starts_with("40"), "{steps:?}: {error:?}");
-            session.fail();
-            session.sync(client).await.unwrap();
-        }
-        session.pause();
-        if done.is_err() {
             self.connection.ask("ROLLBACK").await;
             return None;
         }
         let numbers = |line: &String| line.split(" | ").map(|it| it.parse().ok()).collect::<Option<_>>();
-        Some(client.lines[start..].iter().rev().find_map(numbers).unwrap_or_default())
+        Some(self.transcript.lines[start..].iter().rev().find_map(numbers).unwrap_or_default())
     }
 
     async fn one_by_one(&mut self, steps: &[Step<'_>]) -> Option<()> {
@@ -154,6 +134,8 @@ impl Buyer {
                 self.one_by_one(&steps).await?;
             }
             Spelling::Ordered => _ = self.send(&[take, (RECEIPT, &[id]), (ORDER, &order), pay]).await?,
+            Spelling::Call => _ = self.send(&[("SELECT sell($1, $2, $3, $4, $5)", &order)]).await?,
+            Spelling::Keyed => _ = self.send(&[(LOCKING_PAY, pay.1), (ORDER, &order), take]).await?,
             Spelling::OrderedSteps => {
                 let steps =
                     [("BEGIN", &[][..]), take, (RECEIPT, &[id]), (ORDER, &order), pay, ("COMMIT", &[])];
@@ -188,6 +170,7 @@ impl Shop {
         let Shop { world, owner, threads } = self;
         let clock = world.cluster.clock();
         world.cluster.block_on(owner.run(&SCHEMA.replace("1, 50000)", &format!("1, {FANS})")))).unwrap();
+        world.cluster.block_on(owner.run(SELL)).unwrap();
         world.cluster.block_on(owner.wait(100));
         let (dice, began, is_traced) =
             (RefCell::new(Dice::new(1)), clock.now(), std::env::var("TRACE").is_ok());
@@ -232,7 +215,7 @@ fn whole_transactions_on_hot_rows_gain_from_their_crowd() {
 }
 
 #[test]
-fn a_pipelines_inserts_draw_their_ids_in_one_round_trip() {
+fn each_of_a_pipelines_inserts_draws_its_ids_in_one_round_trip() {
     let mut shop = Shop::new(|_| {});
     shop.rate(Spelling::Serial, 1, 1500);
     let (connection, dice) = (shop.threads[0].neighbour(), Dice::new(2));
@@ -244,8 +227,8 @@ fn a_pipelines_inserts_draw_their_ids_in_one_round_trip() {
             buyer.check_out(Spelling::Serial).await.unwrap();
             let traces = std::mem::take(&mut buyer.transcript).lines;
             assert_eq!(
-                traces.iter().filter(|it| it.contains("the sequence's owner")).count(),
-                1,
+                traces.iter().map(|it| it.matches("the sequence's owner").count()).sum::<usize>(),
+                2,
                 "{traces:?}"
             );
         }
@@ -269,7 +252,7 @@ fn measure() {
     });
     for job in std::env::var("JOBS").unwrap().split(',') {
         let parts = Vec::from_iter(job.split(':'));
-        let all = [Serial, Pipeline, Together, Locked, Ordered, OrderedSteps];
+        let all = [Serial, Pipeline, Together, Locked, Ordered, OrderedSteps, Call, Keyed];
         let spelling = all.into_iter().find(|it| format!("{it:?}").eq_ignore_ascii_case(parts[0])).unwrap();
         shop.rate(spelling, parts[1].parse().unwrap(), parts[2].parse().unwrap());
     }

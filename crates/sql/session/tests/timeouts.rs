@@ -3,8 +3,8 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use crate::support::{Connection, World};
-use futures_util::future::{Either, join_all, select};
+use crate::support::{Connection, Transcript, World};
+use futures_util::future::{Either, join_all, join3, select};
 use protocol::Role;
 
 const TABLE: &str = "CREATE TABLE t (a int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1), (2, 2)";
@@ -157,5 +157,36 @@ fn only_a_short_read_has_one_limit_for_all_of_its_lookups() {
                 .block_on(select(pin!(going_on), pin!(clock.sleep(Duration::from_millis(milliseconds)))));
         }
         assert_eq!(read.take_output().unwrap(), outcome, "{query}");
+    }
+}
+
+#[test]
+fn a_transaction_that_is_cancelled_between_two_tries_is_not_told_to_retry() {
+    const STEPS: [&str; 2] =
+        ["SELECT n, pg_sleep(0.004) IS NULL FROM t WHERE a = 1", "UPDATE t SET n = -n WHERE a = 1"];
+    let mut world = World::new();
+    let (mut own, mut rival, clock) = (world.set_up(TABLE), world.connect(), world.cluster.clock());
+    // It loses its first tries, and pauses for up to a millisecond after the second. So some of these times fall in that pause.
+    for (micros, is_pipeline) in (4000..20_000).step_by(100).flat_map(|it| [(it, true), (it, false)]) {
+        let (canceller, mut transcript) = (own.session.canceller(), Transcript::default());
+        let run = async {
+            match is_pipeline {
+                true => own.pipeline(&STEPS.map(|text| (text, &[][..])), &mut transcript).await,
+                false => own.run(&STEPS.join("; ")).await.map(drop),
+            }
+        };
+        let cancel = async {
+            clock.sleep(Duration::from_micros(micros)).await;
+            canceller.cancel();
+        };
+        let interfere = async {
+            for _ in 0..8 {
+                rival.ask("UPDATE t SET n = n + 1 WHERE a = 1").await;
+                rival.wait(1).await;
+            }
+        };
+        let code =
+            world.cluster.block_on(join3(run, cancel, interfere)).0.err().map(|it| it.code.to_string());
+        assert!(code.as_deref().is_none_or(|it| it == "57014"), "{code:?} after {micros} µs");
     }
 }

@@ -164,7 +164,7 @@ impl Connection {
             let values = Vec::from_iter(texts.iter().map(|text| Some(text.as_bytes())));
             session.foresee((text, None), &values, &Default::default());
         }
-        session.note_whole_pipeline((statements[statements.len() - 1].0, None));
+        session.note_whole_pipeline(&Vec::from_iter(statements[1..].iter().map(|it| (it.0, None))));
         let run = async {
             for (place, (text, parameters)) in statements.iter().enumerate() {
                 execute(session, inbox, text, parameters, place + 1 == statements.len()).await?;

@@ -140,6 +140,9 @@ pub enum FromChecker {
     BasedSequence(FromOwner, Basis),
     /// Somebody has waited for a while for a lock of this transaction. From version 10 on.
     Awaited(TransactionId),
+    /// Somebody wants a key that this transaction has requested as [`Precedence::Foreseen`]. The gateway is to release it, or
+    /// else to say that it [holds](Question::Holds) it. From version 11.
+    RecallLock(TransactionId),
 }
 
 /// A lock request whose reply a checker is holding back.
@@ -390,12 +393,14 @@ pub enum Question {
     /// Its reply shows that every earlier question has been read.
     Ping,
     /// Has the transaction held these locks without a break since it was granted them, under `lease_id`?
-    /// With no keys, it answers [`FromChecker::Transferred`]: the transaction lives, and will release its locks here.
+    /// With no keys, it answers [`FromChecker::Transferred`] or [`FromChecker::RecallLock`]: the transaction lives, and will release its locks here.
     Holds { transaction: TransactionId, lease_id: LockLeaseId, keys: Vec<Key> },
     /// What first became of the row that was at each key at its epoch in `from`, by `to`? It is answered once the stream has reached `to`.
     Fates { keys: Vec<Key>, from: Vec<Epoch>, to: Epoch },
     /// Who holds or waits for each key, in order? It is only for showing.
     Queues { keys: Vec<Key> },
+    /// Which attempts of this generation have been granted, and may yet commit? From version 11.
+    Pending(Generation),
 }
 
 impl Question {
@@ -404,7 +409,7 @@ impl Question {
         match self {
             Question::Lock { request, .. } | Question::Pick { request, .. } => &request.keys,
             Question::Holds { keys, .. } | Question::Fates { keys, .. } => keys,
-            Question::Refresh { .. } | Question::Ping | Question::Queues { .. } => &[],
+            Question::Refresh { .. } | Question::Ping | Question::Queues { .. } | Question::Pending(_) => &[],
         }
     }
 }
@@ -436,6 +441,9 @@ pub enum Precedence {
     /// Nobody, and in any mode it lets others pass for a while. Its statement has lost some of its rows, and so is likely
     /// to give these back. From version 10.
     Last,
+    /// Nobody. The transaction is only expected to want the keys, so it is [recalled](FromChecker::RecallLock) as soon as anybody
+    /// else does. From version 11.
+    Foreseen,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -500,6 +508,7 @@ pub enum Reply {
     Moved,
     Fates(Vec<Fate>),
     Queues(Vec<Vec<(TransactionId, QueueMode)>>),
+    Pending(Vec<(AttemptId, TransactionId)>),
 }
 
 /// What has become of a row.

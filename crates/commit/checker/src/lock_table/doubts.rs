@@ -1,13 +1,16 @@
-//! Locks that may have outlived their transactions, because keys have moved.
+//! Locks on which no transaction may be relying.
 //!
 //! A lock ends when its checker sees the commit that it has granted, or reads a release. One that has been handed over
-//! gets neither until its gateway has heard where it went, and by then the client may have been answered.
+//! gets neither until its gateway has heard where it went, and by then the client may have been answered. And one that was
+//! only [foreseen](protocol::message::check::Precedence::Foreseen) may never have been wanted.
 //!
 //! Invariant: nobody is refused a row for such a lock until its gateway has vouched for it, or has had time to give it back.
 //! A gateway that has vouched answers its client only once the release has been read here.
 
 use super::{LockRequest, LockTable, Requester};
-use protocol::{Time, TransactionId, timing};
+use crate::keys::Slot;
+use protocol::message::check::FromChecker;
+use protocol::{Context, Time, TransactionId, timing};
 
 impl LockTable {
     /// Returns whether the transaction has any queue entry here. If so, its gateway must be told.
@@ -19,7 +22,18 @@ impl LockTable {
         true
     }
 
-    pub fn may_have_doubts(&self, now: Time) -> bool {
+    /// Asks about the lock for which `request` has to wait at `slot`, if that is only foreseen.
+    pub(super) fn recall_foreseen_lock(&mut self, request: &LockRequest, slot: &Slot, context: &mut Context) {
+        let is_foreseen = |other: &TransactionId| self.requesters.get(other).is_some_and(|it| it.is_foreseen);
+        if let Some(other) = request.blocker(slot).filter(is_foreseen)
+            && !self.is_doubted(other, context.now)
+        {
+            self.doubt(other, context.now);
+            context.send(other.gateway, FromChecker::RecallLock(other));
+        }
+    }
+
+    fn may_have_doubts(&self, now: Time) -> bool {
         now < self.doubts_until
     }
 
@@ -30,11 +44,15 @@ impl LockTable {
 
     /// Returns whether there was any.
     pub fn end_doubt(&mut self, transaction: TransactionId) -> bool {
-        self.requesters.get_mut(&transaction).and_then(|it| it.doubted_since.take()).is_some()
+        let Some(requester) = self.requesters.get_mut(&transaction) else { return false };
+        requester.is_foreseen = false;
+        requester.doubted_since.take().is_some()
     }
 
-    /// Whether a lock that may have ended stands in the request's way.
-    pub fn meets_doubted_lock(&self, request: &LockRequest, now: Time) -> bool {
+    /// Due before a request is refused a row: whether a lock stands in its way on which nobody may be relying.
+    pub fn meets_doubted_lock(&mut self, request: &LockRequest, context: &mut Context) -> bool {
+        request.slots.iter().for_each(|slot| self.recall_foreseen_lock(request, slot, context));
+        let now = context.now;
         self.may_have_doubts(now)
             && request.slots.iter().any(|slot| {
                 let queue = slot.queue.borrow();

@@ -207,6 +207,11 @@ impl Attempts {
         self.early.get_mut(&id)?.0.take_back(checker)
     }
 
+    /// The same for a checker that has recalled the transaction's foreseen lock, since its check covers the same rows.
+    pub fn take_back_early_of(&mut self, transaction: TransactionId, checker: NodeId) -> Option<Check> {
+        self.early.values_mut().find(|(grants, _)| grants.transaction == transaction)?.0.take_back(checker)
+    }
+
     /// Tells `sender` of the next answer to an early check.
     pub fn await_early(&mut self, id: AttemptId, sender: Sender<()>) {
         match self.early.get_mut(&id) {

@@ -7,11 +7,11 @@
 //! Invariant: a wrong guess costs time and changes no answer. The commit compares its real read and write set with what
 //! was granted, and asks again wherever that falls short.
 
-use crate::Transaction;
 use crate::commit::grants::Grants;
 use crate::commit::machine::Validation;
 use crate::commit::read_write_set::Expected;
 use crate::state::State;
+use crate::{Isolation, Transaction};
 use protocol::message::check::{Access, Check, QueueMode, ToChecker};
 use protocol::{Key, Node, NodeId, Topology, limits};
 
@@ -41,7 +41,10 @@ impl Transaction {
             return;
         }
         let adds = expected.keys.iter().any(|(_, access)| access.changes() && !access.exclusive);
-        let validation = Validation::first(state.isolation, adds || state.writes.has_deltas());
+        // A group's first follower will make it serializable.
+        let isolation =
+            if state.membership.has_company() { Isolation::Serializable } else { state.isolation };
+        let validation = Validation::first(isolation, adds || state.writes.has_deltas());
         let mut read_write_sets = state.read_write_sets_with(
             expected,
             &topology,

@@ -19,7 +19,7 @@ const MOST_KEYS_KEPT: usize = limits::KEYS_PER_TURN;
 
 pub struct Grants {
     attempt: AttemptId,
-    transaction: TransactionId,
+    pub transaction: TransactionId,
     last_revision: u32,
     parts: SmallVec<[Part; 4]>,
     /// Known from COMMIT on.

@@ -5,16 +5,14 @@
 //!
 //! Invariant: a follower reads at a snapshot that is no older than its own, and that has the same schema.
 
-use super::{Baton, Group, Grouping, Lookups, Phase, Role};
+use super::{Baton, Group, Grouping, Lookups, Role};
 use crate::locks::queue_entries::Ahead;
 use crate::oneshot::{self, Receiver, Sender};
 use crate::state::State;
 use crate::{Database, Error, Expected, Isolation, Result, Transaction, Wait};
 use protocol::message::check::QueueMode;
 use protocol::{Epoch, HashMap, Key, TableId, Time, limits, timing};
-use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
-use std::rc::Rc;
 use std::time::Duration;
 
 /// The rest wait for the next group.
@@ -230,6 +228,7 @@ impl Transaction {
         self.begin_statement();
         let state = &mut *self.state();
         let start = state.place();
+        state.isolation = Isolation::Serializable;
         // The caller has said which tables it uses, and will not say all of that again.
         state.schema.absorb(&undone.state().schema);
         if state.snapshot() == Some(snapshot) {
@@ -259,7 +258,7 @@ impl Transaction {
     fn lead(&self, row: &Key) -> Option<Expected> {
         let state = &mut *self.state();
         let waiters = match state.membership.role.as_deref() {
-            None if state.is_in_first_statement() && state.queue_entries.held() == 1 => Vec::new(),
+            None if state.is_opening() && state.queue_entries.held() == 1 => Vec::new(),
             Some(Role::Gathering(gathering)) if gathering.row == *row => gathering.take_waiters(),
             _ => return None,
         };
@@ -283,20 +282,26 @@ impl Transaction {
                 call.send(Call::Regather);
             }
         }
-        let (began, phase) = (self.database.now(), Rc::new(Cell::new(Phase::Running)));
-        let (finished, numbers, rows) = Default::default();
+        let began = self.database.now();
+        let (finished, progress, numbers, rows) = Default::default();
         let (row, turn_began, has_company) = (row.clone(), began, !waiting.is_empty());
-        let group = Group { row, schema_version, began, turn_began, waiting, finished, phase, numbers, rows };
+        let group =
+            Group { row, schema_version, began, turn_began, waiting, finished, progress, numbers, rows };
         state.membership.role = Some(Box::new(Role::Running(group, None)));
         of_all.filter(|_| has_company)
     }
 }
 
 impl State {
+    /// Whether to undo the running statement would leave nothing, and no earlier one has been answered.
+    fn is_opening(&self) -> bool {
+        self.membership.is_opening && self.is_in_first_statement()
+    }
+
     fn may_follow(&self) -> bool {
         !self.membership.has_role()
             && !self.queue_entries.ahead.as_ref().is_some_and(Ahead::is_granted)
-            && self.is_in_first_statement()
+            && self.is_opening()
             && self.queue_entries.held() == 0
             && !self.schema.has_conditional_guards()
             && self.is_plain()

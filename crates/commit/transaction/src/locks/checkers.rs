@@ -59,6 +59,8 @@ struct Lease {
     checkers: SmallVec<[NodeId; 4]>,
     /// Some of its locks have been transferred, so it no longer knows which of the checkers has which.
     has_moved: bool,
+    /// All that it has asked for is a [foreseen lock](super::foreseen).
+    is_foreseen: bool,
     /// The keys that it has left, or kept only in this mode, and has not asked for since. Their queues may have been
     /// transferred before that was read.
     given_back: GivenBack,
@@ -225,6 +227,29 @@ impl Checkers {
         }
     }
 
+    /// Says whether the transaction's lock is only [foreseen](super::foreseen). False if that has been recalled.
+    pub fn mark_foreseen(&mut self, transaction: TransactionId, is_foreseen: bool) -> bool {
+        self.leases.get_mut(&transaction).map(|lease| lease.is_foreseen = is_foreseen).is_some()
+    }
+
+    /// Answers a checker's recall of a foreseen lock. Returns whether that is given back.
+    pub fn recall_lock(&mut self, checker: NodeId, transaction: TransactionId) -> bool {
+        let is_foreseen = self.leases.get(&transaction).map(|lease| lease.is_foreseen);
+        match is_foreseen {
+            Some(true) => self.end_lease(transaction, |_| false),
+            Some(false) => self.vouch(checker, transaction),
+            // Its release or its commit is on its way.
+            None => {}
+        }
+        is_foreseen == Some(true)
+    }
+
+    /// Tells `checker` that the transaction lives, and wants its locks there.
+    fn vouch(&mut self, checker: NodeId, transaction: TransactionId) {
+        let (lease_id, keys) = Default::default();
+        self.ask(checker, Question::Holds { transaction, lease_id, keys }, oneshot::channel().0);
+    }
+
     pub fn has_chain(&self, transaction: TransactionId) -> bool {
         self.leases.get(&transaction).is_some_and(|lease| !lease.chain.is_empty())
     }
@@ -349,18 +374,18 @@ impl Checkers {
     pub fn note_transfer(&mut self, checker: NodeId, transactions: Vec<TransactionId>, topology: &Topology) {
         for transaction in transactions {
             match self.leases.get_mut(&transaction) {
+                // The new checker does not know that it is only a guess.
+                Some(lease) if lease.is_foreseen => {
+                    self.lease(transaction, checker);
+                    self.end_lease(transaction, |_| false);
+                }
                 Some(lease) => {
                     lease.has_moved = true;
                     self.lease(transaction, checker);
                     self.give_back_again(transaction, checker);
                     // Nobody would wait for a checker to read a release before it is known to have a partition.
                     if is_assigned(checker, topology) {
-                        let (lease_id, keys) = Default::default();
-                        self.ask(
-                            checker,
-                            Question::Holds { transaction, lease_id, keys },
-                            oneshot::channel().0,
-                        );
+                        self.vouch(checker, transaction);
                     }
                 }
                 None => self.release_all(transaction, checker),

@@ -64,7 +64,10 @@ pub struct QueueEntries {
     grants_before_statement: u64,
     /// Some grant to the running statement was an upgrade.
     has_upgraded: bool,
+    /// Some of the keys that it has `asked` for were held already.
+    has_asked_for_upgrade: bool,
     pub ahead: Option<Ahead>,
+    pub(super) foreseen: Option<Box<super::foreseen::ForeseenLock>>,
     /// The running statement's, at most one for each of its queue entries.
     pub(super) for_parents: Seldom<Vec<super::parents::Requested>>,
     /// See [`Transaction::note_lock_is_asked_for`].
@@ -412,6 +415,7 @@ impl QueueEntries {
         }
         if is_new || entry.wanted != wanted {
             self.asked.push(key.clone());
+            self.has_asked_for_upgrade |= entry.hold.is_some();
         }
         (entry.checker, entry.wanted) = (checker, wanted);
     }
@@ -533,25 +537,41 @@ impl State {
 }
 
 impl Transaction {
-    /// For operators: each row lock that it holds, and each that it has asked for and not been granted.
-    /// It may have very many, so the caller can ask about `only` some keys.
-    pub fn row_locks(&self, only: Option<&[Key]>) -> Vec<RowLock> {
-        let State { queue_entries, membership, .. } = &*self.observed_state();
-        let in_group = membership.awaited_row().filter(|row| only.is_none_or(|keys| keys.contains(row)));
-        let awaited = |row: &Key| RowLock { key: row.clone(), mode: QueueMode::Exclusive, is_granted: false };
-        let mut locks = Vec::from_iter(in_group.map(awaited));
-        let named = only.into_iter().flatten().filter_map(|key| queue_entries.by_key.get_key_value(key));
-        for (key, entry) in queue_entries.by_key.iter().take_while(|_| only.is_none()).chain(named) {
-            locks.extend(entry.hold.map(|hold| RowLock {
-                key: key.clone(),
-                mode: hold.mode,
-                is_granted: true,
-            }));
-            if !queue_entries.holds(key, entry.wanted) && !queue_entries.is_only_trying {
-                locks.push(RowLock { key: key.clone(), mode: entry.wanted, is_granted: false });
+    /// For operators: at `most` so many of the locks that it has asked for and not been granted, the newest first.
+    /// It may hold millions, and this takes no longer for them.
+    pub fn awaited_locks(&self, most: usize) -> Vec<RowLock> {
+        let State { queue_entries: entries, membership, .. } = &*self.observed_state();
+        let awaited = |key: &Key, mode| RowLock { key: key.clone(), mode, is_granted: false };
+        let mut locks =
+            Vec::from_iter(membership.awaited_row().map(|row| awaited(row, QueueMode::Exclusive)));
+        let possible = if entries.has_asked_for_upgrade { most } else { entries.queued.min(most) };
+        let (mut seen, possible) = (BTreeSet::new(), if entries.is_only_trying { 0 } else { possible });
+        // A wait is for the latest request.
+        let latest = entries.asked.iter().rev().take(MOST_KEYS_AT_ONCE);
+        let unmet = latest.filter_map(|key| {
+            let entry = entries.by_key.get(key)?;
+            let is_unmet = entry.hold.is_none() || entry.awaits_upgrade();
+            (is_unmet && seen.insert(key)).then(|| awaited(key, entry.wanted))
+        });
+        locks.extend(unmet.take(possible));
+        locks
+    }
+
+    /// For operators: the locks that it holds, be it `among` some keys or at all, and at `most` so many.
+    pub fn granted_locks(&self, among: Option<&BTreeSet<&Key>>, most: usize) -> Vec<RowLock> {
+        let by_key = &self.observed_state().queue_entries.by_key;
+        let granted = |(key, entry): (&Key, &QueueEntry)| {
+            entry.hold.map(|hold| RowLock { key: key.clone(), mode: hold.mode, is_granted: true })
+        };
+        match among {
+            Some(keys) if keys.len() < by_key.len() => {
+                keys.iter().filter_map(|key| granted(by_key.get_key_value(*key)?)).take(most).collect()
+            }
+            _ => {
+                let entries = by_key.iter().filter(|(key, _)| among.is_none_or(|keys| keys.contains(key)));
+                entries.filter_map(granted).take(most).collect()
             }
         }
-        locks
     }
 
     /// Notes that it relies on a lock that is its session's. A rollback takes that back as it would a lock of its own.
@@ -576,15 +596,21 @@ impl Transaction {
         self.state().queue_entries.borrowed.contains(key)
     }
 
-    /// Whether its end has to give back any lock.
+    /// Whether its end has to give back any lock, or its group has just done so.
     pub fn has_locks_to_release(&self) -> bool {
-        let queue_entries = &self.state().queue_entries;
-        queue_entries.has_locks() && !queue_entries.is_committing
+        let State { queue_entries, membership, .. } = &*self.state();
+        queue_entries.has_locks() && !queue_entries.is_committing || membership.has_lost_its_group()
     }
 
     pub(crate) fn enter_queues(&self, checker: NodeId, keys: &[&Key], mode: QueueMode) -> LockRequest {
+        self.give_up_foreseen_lock(&mut self.state());
+        keys.iter().for_each(|key| self.state().queue_entries.queue(key, checker, mode));
+        self.lock_request(checker, keys, mode)
+    }
+
+    /// Its lease at `checker` is renewed from now on.
+    pub(super) fn lock_request(&self, checker: NodeId, keys: &[&Key], mode: QueueMode) -> LockRequest {
         let mut state = self.state();
-        keys.iter().for_each(|key| state.queue_entries.queue(key, checker, mode));
         state.queue_entries.has_lease = true;
         self.database.checkers(|checkers| checkers.lease(state.id, checker));
         let snapshot = state.snapshot().expect("rows are read before they are locked");
@@ -604,7 +630,8 @@ impl Transaction {
 
     /// Leaves the queues in which it waits, and takes back the upgrades that it waits for.
     pub(crate) fn leave_unwanted_queues(&self, state: &mut State) {
-        state.queue_entries.ahead = None;
+        self.give_up_foreseen_lock(state);
+        (state.queue_entries.ahead, state.queue_entries.has_asked_for_upgrade) = (None, false);
         let asked = std::mem::take(&mut state.queue_entries.asked);
         if asked.iter().any(|key| state.queue_entries.by_key.get(key).is_some_and(QueueEntry::awaits_upgrade))
         {
@@ -641,6 +668,7 @@ impl Transaction {
     /// Between two statements: leaves all that the first has not come to rely on.
     #[inline]
     pub(crate) fn settle_queue_entries(&self, state: &mut State) {
+        self.give_up_foreseen_lock(state);
         let entries = &mut state.queue_entries;
         (entries.has_met_deadlock, entries.backoffs) = (false, 0);
         let mark = std::mem::replace(&mut entries.grants_before_statement, entries.grants);

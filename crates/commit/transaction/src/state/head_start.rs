@@ -52,7 +52,7 @@ impl Transaction {
             tentative.as_ref().filter(|it| it.read.is_empty())?;
             predictor.take_head_start()
         };
-        let has_sent_lock = lock.is_some_and(|(keys, mode)| self.request_foreseen_locks(&keys, mode));
+        let has_sent_lock = lock.is_some_and(|(keys, mode)| self.request_foreseen_lock(&keys, mode));
         match &check {
             Some(expected) => self.ask_ahead(expected),
             // The lock request has carried a check of its own rows.

@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use catalog::{Index, Oid};
 use protocol::message::check::QueueMode;
 use protocol::{ClusterVersion, Key, TableId, TransactionId};
-use transaction::RowLock;
+use transaction::{RowLock, Transaction};
 use types::{Error, Result, code};
 
 use super::Listed;
 use crate::context::Context;
+use crate::failure::Outcome;
 use crate::services::advisory;
 use crate::survey::{Answer, HolderReport, LockReport, LockTarget, Question, RelationLock};
 use crate::table_locks::table_of;
@@ -18,6 +19,8 @@ use crate::table_locks::table_of;
 const MOST_GRANTED: usize = 16_384;
 /// The same for the locks that take part in waits. A session waits for as many keys at once as one engine otherwise reports.
 const MOST_IN_WAITS: usize = 16 * MOST_GRANTED;
+/// Among so many of a transaction's locks, some are shown.
+const FEW_LOCKS: usize = 8;
 
 /// Finds what keys stand for, with one search of a catalog for each table.
 #[derive(Default)]
@@ -52,24 +55,39 @@ impl Targets {
 }
 
 impl Listed {
-    fn locks(&self) -> Vec<RowLock> {
-        self.locks_among(None)
+    /// At most so many of the locks that it waits for.
+    pub(super) fn awaited_locks(&self, most: usize) -> Vec<RowLock> {
+        let is_running = self.context.activity.idle.get().is_none();
+        let of_transaction = |it: &Transaction| it.awaited_locks(most);
+        if is_running { self.with_own_locks(of_transaction, |lock| !lock.is_granted) } else { Vec::new() }
     }
 
-    pub(super) fn locks_among(&self, only: Option<&[Key]>) -> Vec<RowLock> {
+    /// The locks that it holds, be it `among` some keys or at all. At `most` so many are its transaction's.
+    pub(super) fn granted_locks(&self, among: Option<&BTreeSet<&Key>>, most: usize) -> Vec<RowLock> {
+        let is_wanted = |lock: &RowLock| lock.is_granted && among.is_none_or(|keys| keys.contains(&lock.key));
+        self.with_own_locks(|it| it.granted_locks(among, most), is_wanted)
+    }
+
+    /// Some locks of its transaction, and the wanted ones of the session itself.
+    fn with_own_locks(
+        &self,
+        of_transaction: impl FnOnce(&Transaction) -> Vec<RowLock>,
+        is_wanted: impl Fn(&RowLock) -> bool,
+    ) -> Vec<RowLock> {
         let transaction = self.context.activity.transaction.borrow().upgrade();
-        let mut locks = transaction.map_or(Vec::new(), |transaction| transaction.row_locks(only));
+        let mut locks = transaction.as_deref().map_or(Vec::new(), of_transaction);
+        let own = BTreeMap::from_iter(self.context.locks.report());
         // These only tell others that the transaction is in progress, or that its session waits.
         locks.retain(|lock| lock.key.table() != Some(TableId::OUTCOMES) && !advisory::is_presence(&lock.key));
-        for (key, is_granted) in self.context.locks.report() {
-            locks.retain(|known| known.key != key);
-            if only.is_none_or(|it| it.contains(&key)) {
-                locks.push(RowLock { key, mode: QueueMode::Exclusive, is_granted });
-            }
-        }
-        let is_running = self.context.activity.idle.get().is_none();
-        locks.retain(|lock| lock.is_granted || is_running);
+        locks.retain(|lock| !own.contains_key(&lock.key));
+        let own =
+            own.into_iter().map(|(key, is_granted)| RowLock { key, mode: QueueMode::Exclusive, is_granted });
+        locks.extend(own.filter(is_wanted));
         locks
+    }
+
+    fn locks_held(&self) -> usize {
+        self.context.activity.transaction.borrow().upgrade().map_or(0, |it| it.locks_held())
     }
 
     pub(super) fn awaited_lock(&self) -> Option<LockTarget> {
@@ -79,7 +97,7 @@ impl Listed {
         if self.context.activity.awaits_writers.get() {
             return Some(LockTarget::Other);
         }
-        let key = self.locks().into_iter().find(|lock| !lock.is_granted)?.key;
+        let key = self.awaited_locks(FEW_LOCKS).into_iter().next()?.key;
         Some(Targets::default().of(&key, &self.context))
     }
 
@@ -93,9 +111,21 @@ impl Listed {
     }
 }
 
+/// Each session's locks. Little more is copied than one engine [reports](MOST_GRANTED), so that a look holds up nobody.
+fn locks_to_report<'a>(sessions: impl Iterator<Item = &'a Listed>) -> Vec<(&'a Context, Vec<RowLock>)> {
+    let (mut sessions, mut room) = (Vec::from_iter(sessions), MOST_GRANTED);
+    sessions.sort_by_cached_key(|session| session.locks_held());
+    let of = |session: &'a Listed| {
+        let mut locks = session.granted_locks(None, room + FEW_LOCKS);
+        locks.extend(session.awaited_locks(room.saturating_sub(locks.len()) + FEW_LOCKS));
+        room = room.saturating_sub(locks.len());
+        (&*session.context, locks)
+    };
+    sessions.into_iter().map(of).collect()
+}
+
 pub(super) fn answer<'a>(sessions: impl Iterator<Item = &'a Listed>) -> Answer {
-    let all = sessions.map(|session| (&*session.context, session.locks())).collect();
-    let (locks, are_all) = reports(all, MOST_GRANTED);
+    let (locks, are_all) = reports(locks_to_report(sessions), MOST_GRANTED);
     Answer::Locks { locks, are_all }
 }
 
@@ -105,21 +135,19 @@ pub(super) fn answer_about_waits<'a>(
     awaited: Option<&[Key]>,
 ) -> Answer {
     let keys = awaited.map(BTreeSet::from_iter);
-    let is_wanted = |lock: &RowLock| match &keys {
-        Some(keys) => lock.is_granted && keys.contains(&lock.key),
-        None => !lock.is_granted,
+    let of = |session: &'a Listed| match &keys {
+        Some(keys) => (&*session.context, session.granted_locks(Some(keys), usize::MAX)),
+        None => (&*session.context, session.awaited_locks(usize::MAX)),
     };
-    let of =
-        |session: &'a Listed| (&*session.context, session.locks().into_iter().filter(is_wanted).collect());
     let (locks, are_all) = reports(sessions.map(of).collect(), MOST_IN_WAITS);
     Answer::Locks { locks, are_all }
 }
 
 /// A table's lock is shown once, with its mode, and not as the keys that it is made of.
 pub(super) fn answer_with_relations<'a>(sessions: impl Iterator<Item = &'a Listed>) -> Answer {
-    let (mut others, mut holders) = (Vec::new(), Vec::new());
-    for session in sessions {
-        let (context, mut locks) = (&*session.context, session.locks());
+    let (mut others, mut holders, all) = (Vec::new(), Vec::new(), locks_to_report(sessions));
+    let are_all_copied = all.iter().map(|(_, locks)| locks.len()).sum::<usize>() <= MOST_GRANTED;
+    for (context, mut locks) in all {
         let (transaction, used) = context.activity.relations.report();
         if locks.is_empty() && used.is_empty() {
             continue;
@@ -143,7 +171,7 @@ pub(super) fn answer_with_relations<'a>(sessions: impl Iterator<Item = &'a Liste
         others.push((context, locks));
     }
     let (locks, are_all) = reports(others, MOST_GRANTED);
-    Answer::LocksAndRelations { locks, are_all, holders }
+    Answer::LocksAndRelations { locks, are_all: are_all && are_all_copied, holders }
 }
 
 /// Also returns whether those are all.
@@ -176,19 +204,27 @@ fn reports(mut sessions: Vec<(&Context, Vec<RowLock>)>, most: usize) -> (Vec<Loc
 }
 
 impl Context {
-    /// What `pg_locks` shows, of all gateways. A silent one's writers may yet commit, so it fails if it `needs_all` of those.
-    pub async fn locks_and_holders(&self, needs_all: bool) -> Result<(Vec<LockReport>, Vec<HolderReport>)> {
-        if self.services.database.cluster_version() < ClusterVersion::V10 {
+    /// What `pg_locks` shows, of all gateways. If it `needs_all` writers, then any that has drawn a number by now is either
+    /// among them or has its final outcome, which every later snapshot shows. It fails where that cannot be known.
+    pub async fn locks_and_holders(&self, needs_all: bool) -> Outcome<(Vec<LockReport>, Vec<HolderReport>)> {
+        let (database, host) = (&self.services.database, &self.services.host);
+        if database.cluster_version() < ClusterVersion::V10 {
             self.warn(code::WARNING, "open writers are left out until the cluster's upgrade is complete");
             return Ok(self.read_locks(self.survey(Question::Locks).await));
+        } else if !needs_all {
+            return Ok(self.read_locks(self.survey(Question::LocksAndRelations).await));
         }
-        let survey = self.services.host.survey(&Question::LocksAndRelations).await;
-        if let Some(gateway) = survey.silent.first().filter(|_| needs_all) {
+        let survey =
+            host.survey_among(&Question::LocksAndRelations, database.gateways_that_may_commit().await?).await;
+        if let Some(gateway) = survey.silent.first() {
             let message = format!("gateway {gateway} did not answer, so its open writers are not known");
-            return Err(Error::new(code::SERIALIZATION_FAILURE, message)
-                .with_hint("Try again. SELECT * FROM pg_locks shows the locks of the other gateways."));
+            let hint = "Try again. SELECT * FROM pg_locks shows the locks of the other gateways.";
+            return Err(Error::new(code::SERIALIZATION_FAILURE, message).with_hint(hint).into());
         }
-        Ok(self.read_locks(self.answers_of(survey)))
+        let (locks, holders) = self.read_locks(self.answers_of(survey));
+        let shown = BTreeSet::from_iter(governor::paced(&locks).filter_map(|lock| lock.transaction));
+        database.await_verdicts(&shown).await?;
+        Ok((locks, holders))
     }
 
     /// Every lock that is waited for, and every one that is granted on the same keys.

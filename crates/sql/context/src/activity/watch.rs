@@ -2,10 +2,11 @@
 //!
 //! A statement does nothing for this. All is read from what sessions keep anyway.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use protocol::{Key, limits};
+use protocol::Key;
 use transaction::RowLock;
 
 use super::{Listed, Sessions};
@@ -13,8 +14,6 @@ use crate::services::advisory;
 use crate::survey::{Answer, Holder, SessionReport, Status};
 use crate::table_locks::table_of;
 
-/// To search more locks for those that are awaited would hold up the thread. Such a session counts as running.
-const MOST_SEARCHED_LOCKS: usize = 4 * limits::KEYS_PER_TURN;
 /// How many keys of one waiter are told, and how many holders of one key on each thread.
 const MOST_AWAITED_KEYS: usize = 32;
 const MOST_HOLDERS: usize = 2;
@@ -31,15 +30,8 @@ pub struct Waiter {
 
 impl Listed {
     fn as_waiter(&self) -> Option<Waiter> {
-        let (context, activity) = (&self.context, &self.context.activity);
-        let has_many = || {
-            activity.transaction.borrow().upgrade().is_some_and(|it| it.locks_held() > MOST_SEARCHED_LOCKS)
-        };
-        if activity.idle.get().is_some() || has_many() {
-            return None;
-        }
-        let awaited = self.locks_among(None).into_iter().filter(|lock| !lock.is_granted);
-        let awaited = Some(Vec::from_iter(awaited.take(MOST_AWAITED_KEYS))).filter(|it| !it.is_empty())?;
+        let context = &self.context;
+        let awaited = Some(self.awaited_locks(MOST_AWAITED_KEYS)).filter(|it| !it.is_empty())?;
         let settings = &context.state.try_borrow().ok()?.settings;
         Some(Waiter {
             process_id: context.process_id,
@@ -93,13 +85,13 @@ impl Sessions {
 
     /// The sessions that have held each of these keys for longest, as far as the ages of their transactions tell.
     pub(super) fn holders(&self, keys: &[Key]) -> Answer {
-        let (listed, mut held) = (self.listed.borrow(), Vec::new());
+        let (listed, keys, mut held) = (self.listed.borrow(), BTreeSet::from_iter(keys), Vec::new());
         for session in listed.values().filter(|it| it.busy_since().is_some() || !it.context.locks.are_none())
         {
-            let locks = session.locks_among(Some(keys)).into_iter();
-            held.extend(
-                locks.filter(|it| it.is_granted || table_of(&it.key).is_some()).map(|it| (it, session)),
-            );
+            let mut locks = session.awaited_locks(protocol::limits::KEYS_PER_TURN);
+            locks.retain(|it| table_of(&it.key).is_some() && keys.contains(&it.key));
+            locks.extend(session.granted_locks(Some(&keys), usize::MAX));
+            held.extend(locks.into_iter().map(|it| (it, session)));
         }
         held.sort_by_cached_key(|(lock, session)| (lock.key.clone(), lock.is_granted, session.busy_since()));
         let alike = held.chunk_by(|(a, _), (b, _)| (&a.key, a.is_granted) == (&b.key, b.is_granted));

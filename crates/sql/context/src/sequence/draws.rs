@@ -5,11 +5,10 @@
 //! the owner had not been replaced by then. The two travel side by side, and as a rule the statement has such a snapshot anyway.
 //!
 //! A statement that draws many numbers takes a batch, and uses it until it has news. It gives back what is left, which
-//! becomes a gap only if somebody else has drawn meanwhile. A [pipeline's inserts](super::pipelines) share their batches.
+//! becomes a gap only if somebody else has drawn meanwhile.
 
 use std::collections::VecDeque;
 use std::pin::pin;
-use std::rc::Rc;
 
 use catalog::{Object, Oid, Sequence};
 use futures_util::FutureExt;
@@ -20,7 +19,7 @@ use protocol::message::sequence::{Answer, FromOwner, Numbers, Request};
 use protocol::{Epoch, TableId, timing};
 use transaction::Transaction;
 
-use super::pipelines::{Later, inserted_rows};
+use super::pipelines::inserted_rows;
 use super::position::{key, position_key};
 use super::{Visit, newest, owner};
 use crate::context::Context;
@@ -37,8 +36,9 @@ const MOST_YIELDS: u32 = 2;
 pub struct Draws {
     /// One for each sequence.
     pub(super) batches: Vec<Batch>,
-    /// The statements that had arrived behind the running one when its transaction began.
-    pub(super) later: VecDeque<Later>,
+    /// The statements that had arrived behind the running one when its transaction began, each with a sequence from which
+    /// it is sure to draw.
+    pub(super) later: VecDeque<Option<Oid>>,
     /// One of those has come to follow the last that ended.
     pub(super) is_followed: bool,
     /// The owners' answers about numbers that have been given back.
@@ -49,8 +49,6 @@ pub struct Draws {
 pub(super) struct Batch {
     pub incarnation: u64,
     pub wanted: u32,
-    /// It was taken for a later statement.
-    pub is_ahead: bool,
     /// It was taken in a pipeline, for the rows of a query.
     pub is_of_query: bool,
     /// The id of the request that brought it.
@@ -131,13 +129,7 @@ pub async fn next(
         let mut batch = context.batch_for(sequence, drawer.rows());
         batch.wanted = old.used.saturating_add(goes_on.into()).max(batch.wanted).min(LARGEST_BATCH);
         batch.used = if goes_on { old.used } else { 0 };
-        let own = fill(context, transaction, sequence, batch, &mut reservations);
-        // A failure is left for the statement that wants those numbers to meet.
-        let later = context.take_later_draws(sequence);
-        let fill_ahead = async |(sequence, batch): &(Rc<Sequence>, Batch)| {
-            _ = Box::pin(fill(context, transaction, sequence, *batch, &mut 0)).await;
-        };
-        match join(own, join_all(later.iter().map(fill_ahead))).await.0? {
+        match fill(context, transaction, sequence, batch, &mut reservations).await? {
             Visit::Done(()) => {}
             Visit::Closed(successor) => return Ok(Visit::Closed(successor)),
             Visit::Dropped => return Ok(Visit::Dropped),
@@ -155,7 +147,7 @@ async fn fill(
 ) -> Outcome<Visit<()>> {
     let (services, stock) = (&*context.services, context.services.sequences.stock(sequence.incarnation));
     let (supplies, seen) = (stock.supplies.get(), stock.recent.get());
-    let drawn = transaction.draw(key(sequence), batch.wanted);
+    let drawn = transaction.draw(key(sequence), batch.wanted, || context.activity.relations.written());
     let (drawn, fenced) = join(drawn, learn_of_later_owners(context, transaction)).await;
     let FromOwner { id, generation, answer: Answer::Drawn(numbers, shortage) } = drawn? else {
         return Err(transaction::Error::Unavailable("a checker").into());
@@ -253,7 +245,7 @@ impl Context {
         let Draws { batches, returns, .. } = &mut *self.draws.borrow_mut();
         let batch =
             batches.extract_if(.., |batch| batch.incarnation == incarnation).next().unwrap_or_default();
-        if batch.is_ahead || batch.is_of_query {
+        if batch.is_of_query {
             self.services.sequences.stock(incarnation).habits.update(|habits| habits.with(&batch));
         }
         if batch.unused.count > 0 {

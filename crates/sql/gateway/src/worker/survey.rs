@@ -28,9 +28,16 @@ const QUEUED_EVENTS: usize = limits::SHORT_QUEUE;
 /// Any further question from another gateway is told at once that we cannot answer.
 const MOST_BEING_ANSWERED: usize = 4096;
 
+/// Which of the other gateways are asked.
+pub enum Addressees {
+    /// All that the first thread knows of. The survey is incomplete if its topology is older than this version.
+    AllAsOf(u64),
+    Only(Vec<NodeId>),
+}
+
 /// What the first thread is given to send.
 pub enum Event {
-    Ask { question: Question, topology_version: u64, asker: oneshot::Sender<Survey> },
+    Ask { question: Question, whom: Addressees, asker: oneshot::Sender<Survey> },
     Reply(NodeId, Message),
 }
 
@@ -39,7 +46,7 @@ pub fn channel() -> (mpsc::Sender<Event>, mpsc::Receiver<Event>) {
 }
 
 /// From any thread.
-pub async fn ask_everyone(crew: &Crew, question: Question, topology_version: u64) -> Survey {
+pub async fn ask_everyone(crew: &Crew, question: Question, whom: Addressees) -> Survey {
     let is_for_us = question.process_id().map(|process_id| belongs_to(process_id, crew.gateway));
     let here = async {
         if is_for_us == Some(false) { Survey::default() } else { ask_workers(crew, &question).await }
@@ -50,10 +57,7 @@ pub async fn ask_everyone(crew: &Crew, question: Question, topology_version: u64
         }
         let (sender, survey) = oneshot::channel();
         // Either fails only while the process is stopping.
-        let _ = crew
-            .surveys
-            .send(Event::Ask { question: question.clone(), topology_version, asker: sender })
-            .await;
+        let _ = crew.surveys.send(Event::Ask { question: question.clone(), whom, asker: sender }).await;
         survey.await.unwrap_or_default()
     };
     let (mut survey, others) = join(here, elsewhere).await;
@@ -142,9 +146,7 @@ impl Surveyor {
             self.events.poll_recv(&mut std::task::Context::from_waker(&waker))
         {
             match event {
-                Event::Ask { question, topology_version, asker } => {
-                    self.begin(&question, topology_version, asker, topology, context)
-                }
+                Event::Ask { question, whom, asker } => self.begin(&question, whom, asker, topology, context),
                 Event::Reply(to, message) => context.send(to, message),
             }
         }
@@ -161,18 +163,23 @@ impl Surveyor {
     fn begin(
         &mut self,
         question: &Question,
-        least_version: u64,
+        whom: Addressees,
         asker: oneshot::Sender<Survey>,
         topology: &Topology,
         context: &mut Context,
     ) {
-        let gateways =
-            topology.nodes.iter().filter(|(_, node)| node.role == Role::Gateway).map(|(&id, _)| id);
+        let (gateways, is_behind) = match whom {
+            Addressees::AllAsOf(version) => {
+                (topology.nodes_in(Role::Gateway).collect(), topology.version < version)
+            }
+            Addressees::Only(gateways) => (gateways, false),
+        };
         let is_concerned = |&gateway: &NodeId| {
             gateway != context.me && question.process_id().is_none_or(|it| belongs_to(it, gateway))
         };
-        let awaited: BTreeSet<_> = gateways.filter(is_concerned).collect();
-        let silent = Vec::from_iter((topology.version < least_version).then_some(context.me));
+        let (awaited, unknown): (BTreeSet<_>, BTreeSet<_>) =
+            gateways.into_iter().filter(is_concerned).partition(|it| topology.nodes.contains_key(it));
+        let silent = Vec::from_iter(is_behind.then_some(context.me).into_iter().chain(unknown));
         let heard = Survey { answers: Vec::new(), silent };
         // At random, so that an answer to this gateway's last incarnation is not taken for one to this.
         let (id, question) = (rand::random(), bytes::Bytes::from(codec::encode(question)));

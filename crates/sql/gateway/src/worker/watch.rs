@@ -175,7 +175,12 @@ impl Worker {
             if rand::random_range(0..workers.max(1)) >= ASKERS {
                 continue;
             }
-            let survey = survey::ask_everyone(&self.crew, Question::Holders(Vec::from_iter(keys)), 0).await;
+            let survey = survey::ask_everyone(
+                &self.crew,
+                Question::Holders(Vec::from_iter(keys)),
+                survey::Addressees::AllAsOf(0),
+            )
+            .await;
             let Watch { holders, asked_micros, .. } = &mut *self.watch.borrow_mut();
             (*holders, *asked_micros) = (BTreeMap::new(), now_micros());
             for answer in survey.answers {

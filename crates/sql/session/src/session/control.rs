@@ -347,7 +347,10 @@ impl Session {
 
     /// To be called after any error. It frees the transaction's locks, if no savepoint can save it.
     pub fn fail(&mut self) {
+        // See `settle_answers_before`.
+        let history = self.history.take().filter(|_| self.unsettled_from.is_some());
         self.fail_this_try();
+        self.history = history;
         match self.savepoints().checked_sub(1) {
             Some(last) => self.context.activity.relations.roll_back_to(last),
             None => self.context.activity.relations.end_transaction(),

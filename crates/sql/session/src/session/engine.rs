@@ -130,6 +130,11 @@ impl Engine {
         self.newer.borrow().statements.get(Some(text).filter(|it| it.len() <= LONGEST_CACHED_TEXT)?).cloned()
     }
 
+    /// For a text whose Parse is still to come. `None` if that would fail, or would have to do the work again.
+    pub(crate) fn parse_ahead(&self, text: &str) -> Option<Script> {
+        self.parse(Some(text).filter(|it| it.len() <= LONGEST_CACHED_TEXT)?).ok()
+    }
+
     pub(crate) fn parse(&self, text: &str) -> Result<Script> {
         if let Some(statements) = self.parsed(text) {
             return Ok(statements);

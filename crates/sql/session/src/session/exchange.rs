@@ -145,11 +145,11 @@ impl Session {
         let done = loop {
             let mut sink = Sink::new(client, formats, false);
             match (self.run(call, &mut sink).await, &beginning) {
-                (Err(failure), Some(beginning))
-                    if self.has_lost(&failure, attempt)
-                        && sink.retract()
-                        && self.make_way(&failure, &mut attempt).await =>
-                {
+                (Err(failure), Some(beginning)) if self.has_lost(&failure, attempt) && sink.retract() => {
+                    match self.make_way(&failure, &mut attempt).await {
+                        Ok(true) => {}
+                        stop => break Err(stop.err().unwrap_or(failure)),
+                    }
                     let time = self.context.transaction_time.get();
                     self.rollback();
                     self.unsettled_from = None;

@@ -10,25 +10,33 @@ use types::code;
 use super::sink::Sink;
 use super::{Session, Status};
 
-/// What is known of the last of the statements that have arrived.
+/// What is known of the statements that follow a transaction's first.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Ending {
-    /// The client may wait for an answer before it sends the rest.
+    /// The client may wait for an answer before it sends the rest, or one of them could not be in a group.
     #[default]
     Unknown,
-    /// It ends the implicit transaction.
+    /// All are plain, and the last ends the implicit transaction.
     Implicit,
+    /// All are plain, up to a `COMMIT`.
     Commit,
 }
 
 impl Ending {
-    pub fn of(last: &Syntax) -> Ending {
-        if is_control(last, &[ast::TransactionStmtKind::TransStmtCommit]) {
-            Ending::Commit
-        } else {
-            Ending::Implicit
+    /// `later` has all up to the end of the client's request.
+    pub fn of<'a>(mut later: impl Iterator<Item = &'a Syntax>) -> Ending {
+        match later.find(|statement| !is_plain(statement)) {
+            None => Ending::Implicit,
+            Some(other) if is_control(other, &[ast::TransactionStmtKind::TransStmtCommit]) => Ending::Commit,
+            Some(_) => Ending::Unknown,
         }
     }
+}
+
+/// Whether it may run in a group. Any such statement can be run again unseen.
+fn is_plain(statement: &Syntax) -> bool {
+    use Syntax::*;
+    matches!(statement, SelectStmt(_) | InsertStmt(_) | UpdateStmt(_) | DeleteStmt(_) | MergeStmt(_))
 }
 
 fn is_control(statement: &Syntax, kinds: &[ast::TransactionStmtKind]) -> bool {
@@ -37,14 +45,14 @@ fn is_control(statement: &Syntax, kinds: &[ast::TransactionStmtKind]) -> bool {
 
 impl Session {
     /// Before a transaction's first Execute: says that all messages up to a Sync have arrived, and do nothing but run
-    /// statements in the unnamed portal. The last is prepared under this name, or else is about to be, from this text.
-    pub fn note_whole_pipeline(&mut self, (name, text): (&str, Option<&str>)) {
-        let prepared = self.prepared.get(name).and_then(|it| it.statement.as_ref());
-        self.ending = match text {
-            Some(text) if text.trim_end_matches(';').eq_ignore_ascii_case("commit") => Ending::Commit,
-            Some(_) => Ending::Implicit,
-            None => prepared.map_or(Ending::Implicit, |statement| Ending::of(&statement.syntax)),
+    /// these `later` statements in the unnamed portal. Each is prepared under its name, or else is about to be, from its text.
+    pub fn note_whole_pipeline(&mut self, later: &[(&str, Option<&str>)]) {
+        let statement = |&(name, text): &(&str, Option<&str>)| match text {
+            Some(text) => self.engine.parse_ahead(text)?.first().cloned(),
+            None => self.prepared.get(name)?.statement.clone(),
         };
+        let later: Option<Vec<_>> = later.iter().map(statement).collect();
+        self.ending = later.map_or(Ending::Unknown, |all| Ending::of(all.iter().map(|it| &it.syntax)));
     }
 
     /// Whether its answers must not be sent yet, however many they are.
@@ -54,8 +62,14 @@ impl Session {
 
     /// Its statement is then stopped as if it had been cancelled, and run again alone.
     #[inline]
-    pub(super) fn is_overdue_in_group(&self) -> bool {
+    fn is_overdue_in_group(&self) -> bool {
         self.open.as_ref().is_some_and(|open| open.transaction.grouping().is_overdue())
+    }
+
+    /// The same, for a statement that is about to wait.
+    #[inline]
+    pub(super) fn poll_overdue_in_group(&self, task: &std::task::Context) -> bool {
+        self.open.as_ref().is_some_and(|it| it.transaction.grouping().is_overdue_or_will_wake(task.waker()))
     }
 
     /// To be called before an error is sent. The output from this position on must be taken back.
@@ -74,21 +88,12 @@ impl Session {
         use ast::TransactionStmtKind::*;
         let (context, syntax) = (&self.context, &call.statement.syntax);
         let open = self.open.as_mut().expect("a statement runs in a transaction");
-        let is_plain = sink.wanted.is_none()
-            && matches!(
-                syntax,
-                Syntax::SelectStmt(_)
-                    | Syntax::InsertStmt(_)
-                    | Syntax::UpdateStmt(_)
-                    | Syntax::DeleteStmt(_)
-                    | Syntax::MergeStmt(_)
-            );
+        let is_plain = sink.wanted.is_none() && is_plain(syntax);
         if is_first {
+            let ending = std::mem::take(&mut self.ending);
             open.is_whole = match is_plain {
-                true => call.is_last || self.ending != Ending::Unknown,
-                false => {
-                    self.ending == Ending::Commit && is_control(syntax, &[TransStmtBegin, TransStmtStart])
-                }
+                true => call.is_last || ending != Ending::Unknown,
+                false => ending == Ending::Commit && is_control(syntax, &[TransStmtBegin, TransStmtStart]),
             } && self.status == Status::Idle;
         } else if !is_plain && !is_control(syntax, &[TransStmtCommit]) {
             open.is_whole = false;

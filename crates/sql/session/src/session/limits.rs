@@ -258,7 +258,7 @@ impl Session {
             let stop = match governor::stoppable(|| work.as_mut().poll(task)) {
                 Err(stop) => stop,
                 Ok(Poll::Pending) if self.canceller.0.poll(task).is_ready() => Stop::Cancelled,
-                Ok(Poll::Pending) if self.is_overdue_in_group() => Stop::Cancelled,
+                Ok(Poll::Pending) if self.poll_overdue_in_group(task) => Stop::Cancelled,
                 Ok(Poll::Pending)
                     if deadline
                         .is_some_and(|at| self.alarm.poll(at, &self.context.services, task).is_ready()) =>

@@ -35,13 +35,14 @@ impl Session {
         (transaction, program): (&Transaction, &Program),
     ) {
         let upcoming = std::mem::take(&mut self.upcoming);
-        // The same text names other tables in another database, and is followed by COMMIT if it runs alone.
-        let statement =
-            hash((call.statement.fingerprint, self.context.database, is_alone, upcoming.fingerprint));
+        // The same text is followed by COMMIT if it runs alone.
+        let statement = hash((call.statement.fingerprint, is_alone, upcoming.fingerprint));
+        let viewpoint =
+            hash((self.context.database, self.context.role(), &*self.context.settings().for_plans));
         if program.without_deltas.is_some() && self.context.has_later_ordered_draw() {
             transaction.grouping().expect_draw();
         }
-        let sender = if program.writes { Sender::Writer } else { Sender::Reader };
+        let sender = if program.writes { Sender::Writer { viewpoint } } else { Sender::Reader { viewpoint } };
         transaction.predict_from_statement(statement, sender, |values| {
             upcoming.parameters.chunks(1).for_each(|value| encode(value, values));
             encode(call.parameters, values)

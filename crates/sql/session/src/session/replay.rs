@@ -14,7 +14,7 @@ use context::Mark;
 use context::failure::{Failure, Outcome};
 use parser::Syntax;
 use protocol::HashMap;
-use types::{Text, Value, code};
+use types::{Error, Text, Value, code};
 
 use super::portal::{Execute, HeldCursors, Portal, Progress};
 use super::routines::Part;
@@ -265,6 +265,17 @@ impl Session {
         }
     }
 
+    /// The error to send for a message of a pipeline that has failed with this one. If the statements before it have run
+    /// in a [group](super::group), they are first run again alone, since the client is owed their answers.
+    pub async fn settle_answers_before(&mut self, error: Error, client: &mut dyn Client) -> Error {
+        let Some(mut history) = self.history.take().filter(|_| self.unsettled_from.is_some()) else {
+            return error;
+        };
+        let loss = transaction::Error::Conflict(Default::default()).into();
+        let replayed = Box::pin(self.replay(loss, &mut history, &mut 0, client)).await;
+        self.conclude_at_pace(replayed).await.err().unwrap_or(error)
+    }
+
     /// Brings a new transaction to where the one that met `conflict` was. Fails with the conflict if
     /// a result is different and cannot be taken back.
     async fn replay(
@@ -279,7 +290,12 @@ impl Session {
         let (time, mut as_told) = (self.context.transaction_time.get(), None);
         let mut taken_back = None::<(u64, Vec<u8>)>;
         let mut later_loss = None;
-        while self.make_way(later_loss.as_ref().unwrap_or(&conflict), attempt).await {
+        loop {
+            let made_way = self.make_way(later_loss.as_ref().unwrap_or(&conflict), attempt).await;
+            if !matches!(made_way, Ok(true)) {
+                conflict = made_way.err().unwrap_or(conflict);
+                break;
+            }
             self.rollback();
             as_told.get_or_insert_with(|| (self.context.mark(), HeldCursors::among(&self.portals)));
             self.context.go_back_between_transactions(&history.beginning);

@@ -93,9 +93,12 @@ impl Session {
                 Err(failure) => failure,
             };
             let notices = self.context.notices.take();
-            let may_retry = self.has_lost(&failure, attempt) && self.make_way(&failure, &mut attempt).await;
+            let may_retry = match self.has_lost(&failure, attempt) {
+                true => self.make_way(&failure, &mut attempt).await,
+                false => Ok(false),
+            };
             self.context.notices.replace(notices);
-            if !may_retry {
+            if !may_retry? {
                 return Err(failure);
             }
             self.context.go_back_between_transactions(&part.mark);

@@ -125,7 +125,7 @@ impl Session {
             // Unused numbers of sequences travel back beside the commit.
             match call.is_last {
                 true => self.context.forget_later_draws(),
-                false => self.context.pass_numbers_on(),
+                false => self.context.end_statements_draws(),
             }
             if call.is_last && self.status == Status::Idle {
                 let is_last_part = self.open.as_ref().is_some_and(|open| open.last_part.is_some());
@@ -488,8 +488,8 @@ impl Session {
     }
 
     /// Frees what a transaction that lost holds, and waits before it is tried again. False if it has
-    /// been tried enough, and then it stays failed.
-    pub(super) async fn make_way(&mut self, failure: &Failure, attempt: &mut u32) -> bool {
+    /// been tried enough, and then it stays failed. If it is stopped meanwhile, the client must hear that in place of the `failure`.
+    pub(super) async fn make_way(&mut self, failure: &Failure, attempt: &mut u32) -> Outcome<bool> {
         if let Failure::Transaction(error) = failure
             && let transaction::Error::Conflict(key) = &**error
         {
@@ -502,10 +502,8 @@ impl Session {
         self.fail_this_try();
         rarely(|| self.pace_loser()).await;
         let engine = &self.context.services;
-        !self.context.locks.have_changed.get()
-            && rarely(|| self.interruptible(async { Ok(engine.back_off(attempt).await) }))
-                .await
-                .unwrap_or(false)
+        Ok(!self.context.locks.have_changed.get()
+            && rarely(|| self.interruptible(async { Ok(engine.back_off(attempt).await) })).await?)
     }
 }
 

@@ -420,6 +420,43 @@ impl Connection {
         done
     }
 
+    /// As a gateway runs a pipeline that has arrived whole. Each text is prepared once, under its own name.
+    pub async fn pipeline(&mut self, steps: &[(&str, &[String])], client: &mut Transcript) -> Result<()> {
+        let (session, formats) = (&mut self.session, Formats::default());
+        let values =
+            Vec::from_iter(steps.iter().map(|it| Vec::from_iter(it.1.iter().map(|it| Some(it.as_bytes())))));
+        let run = async {
+            for (text, _) in steps {
+                if session.note(text).is_none() {
+                    session.prepare(text, text, &[]).await?;
+                }
+            }
+            for (place, (text, _)) in steps.iter().enumerate() {
+                let (later, is_last) = (place + 1..steps.len(), place + 1 == steps.len());
+                session.bind("", text, &values[place], &formats, formats.clone()).await?;
+                if !is_last && session.begin_foreseeing() {
+                    later
+                        .clone()
+                        .for_each(|it| _ = session.foresee((steps[it].0, None), &values[it], &formats));
+                }
+                if !is_last && session.is_between_transactions() {
+                    session.note_whole_pipeline(&Vec::from_iter(later.map(|it| (steps[it].0, None))));
+                }
+                session.execute("", 0, is_last, client).await?;
+            }
+            session.sync(client).await
+        };
+        let mut done = run.await;
+        if let Err(error) = done {
+            done = Err(session.settle_answers_before(error, client).await);
+            session.take_unsettled_position().into_iter().for_each(|position| _ = client.rewind(position));
+            session.fail();
+            session.sync(client).await?;
+        }
+        session.pause();
+        done
+    }
+
     pub async fn wait(&self, milliseconds: u64) {
         self.clock.sleep(Duration::from_millis(milliseconds)).await;
     }

@@ -721,6 +721,7 @@ impl Tally {
                     FromChecker::Wanted { .. } => "requests for previews",
                     FromChecker::Preview { .. } => "previews",
                     FromChecker::Awaited(_) => "awaited",
+                    FromChecker::RecallLock(_) => "recall of a lock",
                 };
                 *self.checkers.entry(from).or_default()[1].entry(kind).or_default() += 1;
                 "messages from checkers"
