@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use futures_util::future::{Either, join, join3, select};
-use protocol::{ClusterVersion, NodeId, NodeSpec, Role};
+use protocol::{ClusterVersion, NodeId, NodeSpec, Role, Time};
 use simulator::{Cluster, Disturbance, Effect};
 
-use crate::support::{Transcript, World};
+use crate::support::{Connection, Transcript, World};
 
 const SHOP: &str = "CREATE TABLE outbox (id bigserial PRIMARY KEY);
                     CREATE TABLE wallets (id int PRIMARY KEY, balance int); INSERT INTO wallets VALUES (1, 100)";
@@ -87,24 +87,47 @@ fn a_pipeline_takes_no_number_for_an_insert_that_has_not_begun() {
     assert_eq!(world.cluster.block_on(join(send("1"), draw)).1, "4");
 }
 
-#[test]
-fn a_writer_whose_session_is_gone_has_its_outcome_before_it_is_left_out() {
+/// A writer's commit of the first id is on its way to a journal for another 130 ms, and its session is gone.
+fn beside_forgotten_commit() -> (World, Connection) {
     let mut world = World::on(Cluster::start_adjusted(|settings| {
         settings.gateway.least_deadline = Duration::from_secs(1);
     }));
-    let (mut poller, mut writer) = (world.set_up(SHOP), world.connect());
+    let (mut other, mut writer) = (world.set_up(SHOP), world.connect());
     world.ask(&mut writer, "BEGIN; INSERT INTO outbox DEFAULT VALUES");
-    world.ask(&mut poller, "INSERT INTO outbox DEFAULT VALUES");
-    let (from, to) =
-        (vec![world.gateway_of(&writer)], world.cluster.topology().nodes_in(Role::Journal).collect());
-    let until = world.cluster.clock().now() + Duration::from_millis(150);
-    world.cluster.world.network.disturb(Disturbance { from, to, effect: Effect::Hold, until });
-    let ended = world.cluster.block_on(select(Box::pin(writer.ask("COMMIT")), Box::pin(poller.wait(20))));
+    world.ask(&mut other, "INSERT INTO outbox DEFAULT VALUES");
+    hold_entries(&mut world, &writer, 150);
+    let ended = world.cluster.block_on(select(Box::pin(writer.ask("COMMIT")), Box::pin(other.wait(20))));
     assert!(matches!(ended, Either::Right(_)), "it has committed already");
     drop(ended);
-    drop(writer.session);
+    (world, other)
+}
+
+/// Returns the time until which nothing gets from the writer's gateway to a journal.
+fn hold_entries(world: &mut World, writer: &Connection, millis: u64) -> Time {
+    let (from, to) =
+        (vec![world.gateway_of(writer)], world.cluster.topology().nodes_in(Role::Journal).collect());
+    let until = world.cluster.clock().now() + Duration::from_millis(millis);
+    world.cluster.world.network.disturb(Disturbance { from, to, effect: Effect::Hold, until });
+    until
+}
+
+#[test]
+fn a_writer_whose_session_is_gone_has_its_outcome_before_it_is_left_out() {
+    let (mut world, mut poller) = beside_forgotten_commit();
     assert_eq!(world.ask(&mut poller, WRITERS), "0");
     assert_eq!(world.ask(&mut poller, "SELECT count(*) FROM outbox"), "2");
+}
+
+#[test]
+fn a_concurrent_build_misses_no_commit_whose_session_is_gone() {
+    let (mut world, mut builder) = beside_forgotten_commit();
+    assert_eq!(
+        world.ask(&mut builder, "CREATE INDEX CONCURRENTLY negated ON outbox ((-id))"),
+        "CREATE INDEX"
+    );
+    let search = "SELECT id FROM outbox WHERE -id = -1";
+    assert!(world.ask(&mut builder, &format!("EXPLAIN {search}")).contains("negated"));
+    assert_eq!(world.ask(&mut builder, search), "1");
 }
 
 #[test]
@@ -122,11 +145,7 @@ fn a_gateway_that_has_left_the_cluster_commits_nothing() {
     for writer in [&mut idle, &mut committing] {
         world.ask(writer, "BEGIN; INSERT INTO outbox DEFAULT VALUES");
     }
-    // One's entry is on its way during the change.
-    let (from, to) =
-        (vec![world.gateway_of(&committing)], world.cluster.topology().nodes_in(Role::Journal).collect());
-    let until = world.cluster.clock().now() + Duration::from_millis(200);
-    world.cluster.world.network.disturb(Disturbance { from, to, effect: Effect::Hold, until });
+    let until = hold_entries(&mut world, &committing, 200);
     let mut commit = Box::pin(committing.ask("COMMIT"));
     world.cluster.block_on(select(&mut commit, Box::pin(poller.wait(20))));
     world.cluster.rearrange(|topology| drop(topology.nodes.remove(&GATEWAY)));
