@@ -63,7 +63,9 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A busy checker skipped its report, and passed for dead](a-busy-checker-skipped-its-report.md)
 - [A busy checker's report showed no movement, and it passed for dead](a-busy-checkers-report-showed-no-movement.md)
 - [A CALL computed its arguments after each commit](a-call-computed-its-arguments-after-each-commit.md)
+- [A cancel between two tries became 40001](a-cancel-between-two-tries-became-40001.md)
 - [A cancelled advisory lock stayed taken](a-cancelled-advisory-lock-stayed-taken.md)
+- [A cancelled member of a group was answered before its locks were free](a-cancelled-member-kept-its-locks.md)
 - [A cascade crossed a publication's filter](a-cascade-crossed-a-publications-filter.md)
 - [A cascade had a queue for each table](a-cascade-had-a-queue-for-each-table.md)
 - [A cascade ran a stranger's imported trigger as the superuser](a-cascade-gave-an-imported-trigger-more-rights.md)
@@ -201,6 +203,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A foreign key read a partition's wrong columns](a-foreign-key-read-a-partitions-wrong-columns.md)
 - [A foreign key's action ran as a statement on each partition](an-action-ran-as-a-statement-on-each-partition.md)
 - [A foreign key's action ran as whoever changed the parent](a-cascade-ran-as-the-parents-writer.md)
+- [A foreseen lock made others skip a free row](a-foreseen-lock-was-a-real-one.md)
 - [A forgotten move was guessed at](a-forgotten-move-was-guessed-at.md)
 - [A former owner kept her rights on columns](a-former-owner-kept-rights-on-columns.md)
 - [A former owner kept what it had granted to itself](a-former-owner-kept-its-grants.md)
@@ -219,6 +222,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A gateway that reached no storage was ready](a-gateway-without-storage-was-ready.md)
 - [A gateway whose clock had stood still gave a number twice](a-stopped-clock-repeated-a-number.md)
 - [A grant on a sequence opened a table](a-grant-on-a-sequence-opened-a-table.md)
+- [A group took in a transaction that could not be run again](a-group-took-in-what-could-not-be-run-again.md)
 - [A growing backup was called incomplete](a-growing-backup-was-called-incomplete.md)
 - [A half-made slot refused its retry](a-half-made-slot-refused-its-retry.md)
 - [A half-taken advisory lock made a deadlock](a-half-taken-advisory-lock-makes-a-deadlock.md)
@@ -319,6 +323,8 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A machine that was put back with its memory lost commits](a-machine-is-put-back-with-its-memory.md)
 - [A manifest's lost end passed for a torn one](a-manifests-lost-end-passed-for-a-torn-one.md)
 - [A materialized view that was never filled was copied as an empty table](an-unfilled-view-was-copied-as-empty.md)
+- [A member of a group forgot what its earlier search had found](a-follower-forgot-its-earlier-search.md)
+- [A member of a group saw a state that the database never had](a-follower-saw-a-state-that-never-was.md)
 - [A MERGE acted on rows that had no action](a-merge-acted-on-rows-that-had-no-action.md)
 - [A MERGE skipped a partition's BEFORE trigger](a-merge-skipped-a-partitions-before-trigger.md)
 - [A MERGE skipped a row whose volatile condition held](a-merge-skipped-a-row-whose-volatile-condition-held.md)
@@ -375,9 +381,11 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A password of rare characters let nobody in](a-rare-password-let-nobody-in.md)
 - [A pattern that ignores case folded its letters](a-caseless-pattern-folded-its-letters.md)
 - [A peer vouched from its block cache](a-peer-vouched-from-its-block-cache.md)
+- [A pipeline drew numbers for statements that had not begun](a-pipeline-drew-for-statements-that-had-not-begun.md)
 - [A pipeline was held to answers that nobody had seen](a-pipeline-kept-answers-that-nobody-had-seen.md)
 - [A planned restart ended snapshots](a-planned-restart-ended-snapshots.md)
 - [A policy's subquery counted as a join](a-policys-subquery-counted-as-a-join.md)
+- [A poller skipped a commit that had outlived its session or its gateway](a-poller-skipped-a-commit-that-had-lost-its-session.md)
 - [A portal followed a later role](a-portal-followed-a-later-role.md)
 - [A portal followed a later search path](a-portal-followed-a-later-search-path.md)
 - [A portal saw what was written after its Bind](a-portal-saw-later-writes.md)
@@ -465,6 +473,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A right that had been taken away went on working](a-lost-right-went-on-working.md)
 - [A role with no grant made the catalog unreadable](an-unreadable-catalog.md)
 - [A role's turn made a deadlock that nothing noticed](a-roles-turn-made-a-deadlock.md)
+- [A rollback to a savepoint hid a draw from `pg_locks`](a-rollback-to-a-savepoint-hid-a-draw.md)
 - [A rolling restart took every row lock away](a-restart-took-row-locks-away.md)
 - [A rollup held all its rows](a-rollup-held-all-its-rows.md)
 - [A rollup made an outer column NULL](a-rollup-made-an-outer-column-null.md)
@@ -798,6 +807,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [An upsert missed the rows of its own statement](an-upsert-missed-its-own-statement.md)
 - [An upsert skipped the triggers of generated columns](an-upsert-skipped-the-triggers-of-generated-columns.md)
 - [An upsert went by an unfinished constraint](an-upsert-went-by-an-unfinished-constraint.md)
+- [Another session's temporary sequence could be moved by its oid](another-sessions-temporary-sequence-could-be-moved.md)
 - [Any change of schema let a waiting statement take new rows](any-change-of-schema-let-new-rows-in.md)
 - [Any recent moment could be imported as a snapshot](a-snapshot-that-nobody-exported.md)
 - [Any role could make itself a superuser](the-founder-owned-what-nobody-listed.md)
@@ -829,6 +839,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [DROP … CASCADE took a domain's columns, or left a foreign key without its index](a-cascade-that-took-too-much.md)
 - [Dropped roles and rights left rows](dropped-roles-and-rights-left-rows.md)
 - [Each database's catalog listed the whole cluster](each-databases-catalog-listed-the-whole-cluster.md)
+- [Each look at the sessions copied every lock of a large `DELETE`](a-look-at-sessions-copied-every-lock.md)
 - [Each lookup of a read had two seconds](each-lookup-had-two-seconds.md)
 - [Each statement of a function had two seconds](each-statement-of-a-function-had-two-seconds.md)
 - [Each wipe sorted all the others](each-wipe-sorted-all-the-others.md)
@@ -880,6 +891,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [Names in stored SQL came to mean something else](names-in-stored-sql-were-looked-up-again.md)
 - [Narrow rows were too many for a load](narrow-rows-were-too-many-for-a-load.md)
 - [nextval failed in a stall that its block would have outlasted](nextval-failed-in-a-stall.md)
+- [No bug: a concurrent build beside a commit in doubt](a-concurrent-build-and-a-commit-in-doubt.md)
 - [No test made an index's filling meet a second writer](no-test-forced-a-filling-to-lose-twice.md)
 - [Nothing warned of an expiring certificate (L25)](nothing-warned-of-an-expiring-certificate.md)
 - [Notifications of one epoch came in any order](notifications-of-one-epoch-came-in-any-order.md)
@@ -896,6 +908,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [One role used up a thread's SQLSTATEs](the-sqlstates-ran-out.md)
 - [One role used up the oids for ever](the-oids-ran-out.md)
 - [One role's crowd failed other roles' small statements](a-crowd-failed-other-roles-statements.md)
+- [One tenant's call locked a row of another tenant](one-tenants-call-locked-anothers-row.md)
 - [One value aborted a gateway, and stopped replication for good](a-vector-with-a-null.md)
 - [Only 64 transactions of a thread kept their snapshots](only-64-transactions-kept-their-snapshots.md)
 - [Opening a store deleted the files that its manifest did not list](opening-a-store-deleted-unlisted-files.md)
