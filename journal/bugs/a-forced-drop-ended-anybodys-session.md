@@ -9,3 +9,5 @@ Found by the tester of privileges, a model. It is in 0.4.1 and 0.5.0. Class S3.
 **Also mended.** `+public` in a host rule matched every role, where PostgreSQL matches none. A model that compared the two had seen that.
 
 **Test.** `access/a_forced_drop_ends_no_session_that_its_role_may_not_end.py`.
+
+**A second try.** The first fix overlooked the sessions of a silent gateway, as the tester of these fixes, a model, showed. Only a superuser may now force a drop while one is silent, and others get 40001. `access/a_forced_drop_spares_a_superuser_at_a_paused_gateway.py` shows it.

@@ -12,3 +12,5 @@ A check that seems broken is validated in a session of its owner, before it is l
 **What is left.** A table with both misread rows and rows of a replaced function keeps all its values, and the command names it. A rewrite cannot change only some rows.
 
 **Tests.** `backup/a_restore_keeps_the_stored_values_of_a_generated_column.py` and `backup/a_restore_keeps_a_valid_check_valid.py`.
+
+**A second try.** The old body of a replaced function can give just the values that 0.4.0's rules give, as the tester of these fixes, a model, showed. So a column that already has the newest rules and calls a user's function is never computed again, and the command names it. `backup/a_restore_keeps_a_stored_value_that_only_looks_misread.py` shows it.

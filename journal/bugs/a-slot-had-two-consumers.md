@@ -14,3 +14,5 @@ A slot that is taken with every gateway answering costs no change of the topolog
 **Cost.** One more snapshot in each round of a stream, which is ten a second when it is idle.
 
 **Tests.** `a_consumer_whose_slot_is_taken_over_is_sent_no_later_commit` in the session's tests, `feed/a_slot_has_one_consumer_after_a_pause_of_its_gateway.py` and `feed/a_slot_in_use_is_not_dropped_during_a_pause_of_its_gateway.py`.
+
+**A second try.** A job that went by `active_pid`, or by the drop's own 55006, still dropped a slot during a pause, as the tester of these fixes, a model, showed. A drop now waits 10 s for a silent gateway. It cannot wait for good, since dropping the slots is the way out once machines are lost. PostgreSQL likewise frees a slot after `wal_sender_timeout`. `feed/a_slot_in_use_is_not_dropped_by_its_pid_during_a_pause.py` shows it.

@@ -16,7 +16,9 @@ A flag that scans set was the other design. It would miss a table that is reache
 
 A scan under a policy or a simple barrier view is also no longer estimated from the sample, which has the hidden rows. It is estimated as a statement with parameters is.
 
-**What is left.** Below a barrier view that joins or groups, a leakproof condition is still tried on the sample, so the order of joins can tell of common values. PostgreSQL's statistics do the same. The time that a query takes depends on hidden rows in both.
+**What is left.** The time that a query takes depends on hidden rows, as in PostgreSQL.
 The details of violated constraints go by the current role, as in PostgreSQL.
 
 **Tests.** In `access`: `a_plain_explain_tells_of_no_hidden_row.py`, `explain_analyze_of_a_function_tells_of_no_hidden_row.py`, `a_failed_statements_trace_tells_of_no_hidden_row.py` and `a_lock_timeout_in_a_definers_routine_quotes_no_key.py`, and the story of that last name.
+
+**A second try.** Below a barrier view that hides rows by a join, a condition was still tried on the sample. We had left that because PostgreSQL's statistics tell the same, and the tester of these fixes, a model, read ten hidden values that way. No scan of a barrier view uses its sample now. `access/a_plain_explain_tells_of_no_row_behind_a_barrier_view_with_a_join.py` shows it.

@@ -490,10 +490,8 @@ CREATE USER portal; CREATE TABLE agents (name text); CREATE TABLE payouts (id in
   CREATE POLICY own ON payouts USING (agent IN (SELECT name FROM agents)); GRANT SELECT ON payouts, agents TO portal;
 --> ok
 [b] \connect user=portal
-[b] SELECT id FROM payouts WHERE amount <= 700 OR ARRAY[ROW(id)] = ARRAY[ROW(agent)];
---> id:int4
-[b] SELECT id FROM payouts WHERE amount <= 700 OR ROW(ROW(id)) IS DISTINCT FROM ROW(ROW(agent));
---> id:int4
+[b] DO $$ BEGIN EXECUTE format('SELECT id FROM payouts WHERE amount <= 700 OR ARRAY[%sid%s] IS NULL', repeat('ROW(', 501), repeat(')', 501)); END $$;
+--> DO
 
 === a_lock_timeout_in_a_definers_routine_quotes_no_key
 -- Fixed (S3): a handler for another error made the timeout an error while the routine's owner could still read the key.

@@ -201,11 +201,12 @@ fn node_name() -> ServerName<'static> {
     ServerName::try_from(Security::NODE_NAME).expect("a valid host name")
 }
 
-/// Each section by itself. The library passes over one that does not begin its line, as where a file that lacks its last
-/// newline has been added to, or has a byte order mark.
+/// Each section by itself. One begins a line, or follows a byte order mark or the end of another, as where files have
+/// been joined. Elsewhere in a line it is a remark.
 fn pieces(text: &str) -> impl Iterator<Item = String> {
-    const BEGINNING: &str = "-----BEGIN";
-    text.split(BEGINNING).skip(1).map(|rest| format!("{BEGINNING}{rest}"))
+    const BEGINNING: &str = "\n-----BEGIN";
+    let text = format!("\n{text}").replace("\r\n", "\n").replace(['\u{feff}', '\r'], "\n").replace("----------BEGIN", "-----\n-----BEGIN");
+    Vec::from_iter(text.split(BEGINNING).skip(1).map(|rest| format!("-----BEGIN{rest}"))).into_iter()
 }
 
 fn sections<T: PemObject>(text: &str) -> Result<Vec<T>, Error> {

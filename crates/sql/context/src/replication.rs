@@ -43,6 +43,8 @@ const PREFIX: &str = "logical:";
 const MOST_NAMES: usize = 64;
 /// A consumer that reconnects at once may find its last session still saving its position.
 const HANDOVER_TIME: Duration = Duration::from_secs(1);
+/// A drop cannot be undone, so it waits this long for a silent gateway, which may have the slot's consumer.
+const SILENCE_BEFORE_DROP: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(100);
 /// How often an engine looks for temporary slots whose gateway has died.
 const REAP_EVERY: Duration = Duration::from_secs(30);
@@ -389,7 +391,10 @@ impl Context {
     /// If another session uses the slot, it `waits` for that to end, or else fails.
     pub async fn drop_slot(&self, name: &str, waits: bool) -> Outcome<()> {
         let slot = self.services.find_slot(name).await?;
-        self.await_other_users(name, waits).await?;
+        let (database, began) = (&self.services.database, self.services.database.now());
+        while !self.await_other_users(name, waits).await? && database.now() < began + SILENCE_BEFORE_DROP {
+            database.sleep(POLL).await;
+        }
         self.audit_slot("drop", name);
         self.services.remove_slot(&slot).await?;
         self.release_slot(name);

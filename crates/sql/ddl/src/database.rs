@@ -200,8 +200,16 @@ impl Editor<'_> {
                 .await?;
             self.require_unused(oid, &drop.dbname).await?;
         } else if !before.is_superuser(actor) {
-            let inside = self.context.sessions(None).await.into_iter().filter(|it| it.database == oid);
-            self.context.require_right_to_stop(&Vec::from_iter(inside.map(|it| it.role))).await?;
+            let survey = self.context.services.host.survey(&Question::Sessions(None)).await;
+            let mut roles = Vec::new();
+            for answer in &survey.answers {
+                let Answer::Sessions(reports) = answer else { continue };
+                roles.extend(reports.iter().filter(|it| it.database == oid).map(|it| it.role));
+            }
+            self.context.require_right_to_stop(&roles).await?;
+            if let Some(gateway) = survey.silent.first() {
+                return Err(unheard(gateway, &drop.dbname).into());
+            }
         }
         let contents = catalog_store::load(self.transaction, oid).await?;
         let mut emptied = Catalog::empty(oid);
@@ -227,11 +235,7 @@ impl Editor<'_> {
             };
             let obstacle = match (survey.answers.iter().map(count).sum(), survey.silent.first()) {
                 (0, None) => return Ok(()),
-                // That is a fault of ours, which passes.
-                (0, Some(gateway)) => Error::new(
-                    code::SERIALIZATION_FAILURE,
-                    format!("gateway {gateway} did not answer, and may have sessions in database \"{name}\""),
-                ),
+                (0, Some(gateway)) => unheard(gateway, name),
                 (1, _) => in_use("There is 1 other session using the database.".to_owned()),
                 (count, _) => in_use(format!("There are {count} other sessions using the database.")),
             };
@@ -305,4 +309,10 @@ fn check_option(name: &str, value: &str) -> Result<()> {
         ("encoding", "utf8" | "utf-8" | "unicode") | ("tablespace", "pg_default") | ("strategy", _) => Ok(()),
         _ => Err(Error::unsupported(format_args!("a database with {name} = {value}"))),
     }
+}
+
+/// That is a fault of ours, which passes.
+fn unheard(gateway: impl std::fmt::Display, database: &str) -> Error {
+    let message = format!("gateway {gateway} did not answer, and may have sessions in database \"{database}\"");
+    Error::new(code::SERIALIZATION_FAILURE, message)
 }

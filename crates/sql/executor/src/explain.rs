@@ -277,7 +277,7 @@ impl<'a> Printer<'a> {
         let (table, paths) = (&scan.layout.table, scan.rivals.as_ref().map_or(&[][..], |it| &it.paths));
         let winner = match self.profile.scans.get(&std::ptr::from_ref(scan)) {
             // The indexes compete by all of their entries. So it shows the one that the rules have chosen.
-            _ if scan.hides_rows || !self.context.may_be_told_of(table.oid) => None,
+            _ if scan.hides_rows || scan.is_behind_barrier || !self.context.may_be_told_of(table.oid) => None,
             Some(measures) if measures.loops == 0 || measures.path.is_some() => measures.path,
             _ => scan.rivals.as_ref().map(|it| it.favourite.get()),
         };

@@ -347,6 +347,8 @@ pub struct Scan {
     pub policy: Vec<Expr>,
     /// It has or had a `policy`. The order of `filter` then keeps what could tell of a row from those that are hidden.
     pub hides_rows: bool,
+    /// It is part of a barrier view, which may hide its rows by other means, such as a join.
+    pub is_behind_barrier: bool,
     /// What `access` does not already ensure. With `rivals`, all of the conditions.
     pub filter: Vec<Expr>,
     pub access: Access,
@@ -815,6 +817,7 @@ impl Plan {
             first,
             policy: Vec::new(),
             hides_rows: false,
+            is_behind_barrier: false,
             filter,
             access,
             limit,

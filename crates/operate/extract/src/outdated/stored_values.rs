@@ -74,6 +74,12 @@ async fn mend(
     if !fit.has_misread {
         return Ok(());
     }
+    // Nothing records that an older release wrote these rows, and a function's former body could have given the same values.
+    if let Holder::Default(place) = holder
+        && table.columns[place].default.iter().flat_map(|sql| &sql.resolution).any(|it| it.conditions.is_some())
+    {
+        return tell_of_unexplained(renewal, schema, table, place);
+    }
     let described = renewal.describe(qualified(&schema.catalog, table.schema, &table.name));
     if let Some((oid, check)) = check.and_then(|check| origin(&schema.catalog, table, check)) {
         let described = renewal.describe(format_args!("the check {} of {}", check.name, check.holder));
@@ -165,7 +171,7 @@ fn tell_of_unexplained(renewal: &Renewal<'_>, schema: &Schema, table: &Table, pl
     let described = renewal.describe(format_args!("the generated column {column} of {name}"));
     renewal.tell(format!(
         "Note that {described} keeps its values, which an older release may have misread. \
-         Some are not what its expression gives by either release, so they cannot be computed again."
+         They may also be from before a function was replaced, so they are not computed again."
     ))
 }
 

@@ -378,11 +378,23 @@ fn storage_is_started_on_another_machine_if_no_other_has_any() {
     fleet.run(30);
     fleet.settle(20);
     assert!(!uses(&fleet, "m2") && placement::is_settled(fleet.topology(), |_| true));
-    let is_known = fleet.topology().nodes.values().any(|it| it.machine == "m2");
-    assert!(is_known || fleet.topology().removals.contains_key("m2"), "`scale` could not refuse its key");
     let addresses: BTreeSet<_> =
         fleet.topology().nodes.values().filter(|it| it.machine == "m3").map(|it| &it.address).collect();
     assert_eq!(addresses.len(), fleet.topology().nodes.values().filter(|it| it.machine == "m3").count());
+}
+
+#[test]
+fn a_machine_that_has_lost_all_its_nodes_is_remembered_until_its_key_is_refused() {
+    let mut fleet = Fleet::new(3, 1, 0);
+    fleet.edit(|topology| {
+        topology.cluster_version = protocol::ClusterVersion::V10;
+        topology.add_node(spec(Role::Gateway, 3, 0));
+    });
+    fleet.silent.insert("m2".into());
+    fleet.run(30);
+    fleet.settle(20);
+    assert!(fleet.topology().nodes.values().all(|it| it.machine != "m2"));
+    assert_eq!(fleet.topology().removals.get("m2"), Some(&protocol::Removal::Begun));
 }
 
 #[test]

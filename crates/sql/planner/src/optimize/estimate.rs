@@ -75,6 +75,7 @@ pub(super) fn rows<'a>(
     let can_be_tried = |conjunct: &&Expr| {
         // The sample has the hidden rows too, and the choice of a plan would tell which conditions they meet.
         !scan.hides_rows
+            && !scan.is_behind_barrier
             && conjunct.volatility() == Volatility::Immutable
             && !conjunct.reads(|slot| !scan.slots().contains(&slot))
     };

@@ -48,6 +48,7 @@ impl Scan {
 impl Plan {
     /// The same rows, kept from the conditions of outer queries.
     pub(crate) fn behind_barrier(mut self) -> Plan {
+        self.mark_scans_as_behind_barrier();
         let mut below = &mut self;
         while let Node::Project(_) | Node::Sort { .. } = below.node {
             below = &mut below.inputs[0];
@@ -67,6 +68,13 @@ impl Plan {
             }
         }
         self
+    }
+
+    fn mark_scans_as_behind_barrier(&mut self) {
+        if let Node::Scan(scan) = &mut self.node {
+            scan.is_behind_barrier = true;
+        }
+        self.inputs.iter_mut().for_each(Plan::mark_scans_as_behind_barrier);
     }
 }
 

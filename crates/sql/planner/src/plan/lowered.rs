@@ -279,6 +279,7 @@ fn is_short(scan: &Scan) -> bool {
         unsuited: _,
         policy: _,
         hides_rows: _,
+        is_behind_barrier: _,
         wants_statistics: _,
         may_join_sets: _,
     } = scan
