@@ -5,6 +5,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 
 - ["Sold out" after a rewrite](sold-out-after-a-rewrite.md)
 - [`--no-compare` trusted generated columns](no-compare-trusted-generated-columns.md)
+- [`backup --follow` dropped its working certificates](a-follower-dropped-its-working-certificates.md)
 - [`CREATE TABLE AS` took a variable for a column](create-table-as-took-a-variable-for-a-column.md)
 - [`EXPLAIN ANALYZE` counted hidden rows](explain-analyze-counted-hidden-rows.md)
 - [`force-rejoin` of an empty replica lost commits](force-rejoin-takes-an-empty-replica.md)
@@ -46,6 +47,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A backup loses its end unnoticed](a-backup-loses-its-end-unnoticed.md)
 - [A backup of short rows took too much memory](a-backup-of-short-rows-took-too-much-memory.md)
 - [A backup stalled on a slow link](a-backup-stalled-on-a-slow-link.md)
+- [A backup whose snapshot was lost did not start over](a-backup-did-not-start-over.md)
 - [A backup wrote to a bare mount point](a-backup-wrote-to-a-bare-mount-point.md)
 - [A bad block took its whole epoch from the row log](a-bad-block-took-its-whole-epoch.md)
 - [A bad file in level 0 costs its store](a-bad-file-in-level-0-costs-its-store.md)
@@ -200,8 +202,10 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A few long rows made a read long](a-few-long-rows-made-a-read-long.md)
 - [A field of a whole row was not its column](a-field-of-a-row-was-not-its-column.md)
 - [A file that could not be opened cost its store](a-file-that-could-not-be-opened-cost-its-store.md)
+- [A file that had not come ended the row log](a-file-that-had-not-come-ended-the-row-log.md)
 - [A finished restore stayed marked as unfinished](a-finished-restore-stayed-marked.md)
 - [A folder's marker counted as a file (L26)](a-folders-marker-counted-as-a-file.md)
+- [A forced drop ended anybody's session](a-forced-drop-ended-anybodys-session.md)
 - [A foreign key read a partition's wrong columns](a-foreign-key-read-a-partitions-wrong-columns.md)
 - [A foreign key that was added after DISABLE TRIGGER ALL was off](a-later-foreign-key-was-off.md)
 - [A foreign key's action ran as a statement on each partition](an-action-ran-as-a-statement-on-each-partition.md)
@@ -222,11 +226,13 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A function in a write's condition missed the statement's own changes](a-condition-missed-its-own-changes.md)
 - [A function in FROM mixed old and new rows](a-function-in-from-mixed-old-and-new-rows.md)
 - [A function of a row could not be written as its column](a-function-of-a-row-was-no-column.md)
+- [A function's fractional cost spoilt every dump](a-fractional-cost-spoilt-every-dump.md)
 - [A gateway that reached no storage was ready](a-gateway-without-storage-was-ready.md)
 - [A gateway whose clock had stood still gave a number twice](a-stopped-clock-repeated-a-number.md)
 - [A grant on a sequence opened a table](a-grant-on-a-sequence-opened-a-table.md)
 - [A group took in a transaction that could not be run again](a-group-took-in-what-could-not-be-run-again.md)
 - [A growing backup was called incomplete](a-growing-backup-was-called-incomplete.md)
+- [A half-deleted backup was finished as a new one](a-half-deleted-backup-was-finished.md)
 - [A half-made slot refused its retry](a-half-made-slot-refused-its-retry.md)
 - [A half-taken advisory lock made a deadlock](a-half-taken-advisory-lock-makes-a-deadlock.md)
 - [A handler caught the cast of its function's result](a-handler-caught-the-cast-of-its-result.md)
@@ -279,6 +285,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A load of slightly fewer rows ran out of memory](a-load-of-slightly-fewer-rows-ran-out-of-memory.md)
 - [A load overran a disk that several processes share](a-load-overran-a-shared-disk.md)
 - [A load showed a default each row](a-load-showed-a-default-each-row.md)
+- [A load that failed during a move left its range stuck](a-failed-load-left-its-range-stuck.md)
 - [A load's rows share one LSN](a-loads-rows-share-one-lsn.md)
 - [A load's rows were sent out of order](a-loads-rows-are-sent-out-of-order.md)
 - [A lock and its subquery met in the wrong place](a-lock-was-not-passed-into-a-subquery.md)
@@ -301,6 +308,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A lone upsert counted a sale twice](a-lone-upsert-counted-a-sale-twice.md)
 - [A long COPY could not start again](a-long-copy-could-not-start-again.md)
 - [A long list made a change of type slow](a-long-list-made-a-change-of-type-slow.md)
+- [A long outage of a moving range lost its slots](a-long-outage-of-a-moving-range-lost-its-slots.md)
 - [A long pipeline's answers were sent before anybody had asked for them](a-long-pipeline-sent-its-answers-early.md)
 - [A long row of a COPY was measured with its followers](a-long-row-of-a-copy-was-measured-with-its-followers.md)
 - [A long row slowed the scans of other tables](a-long-row-slowed-other-tables.md)
@@ -431,6 +439,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A refused partition key left its table behind](a-refused-partition-key-left-its-table-behind.md)
 - [A rehearsal filled views from emptied partitions](a-rehearsal-filled-views-from-emptied-partitions.md)
 - [A reload failed beside an unrelated `REVOKE`](a-reload-fails-beside-an-unrelated-revoke.md)
+- [A removed machine's key, and those who share it](a-removed-machines-key-and-those-who-share-it.md)
 - [A rename took no right from an open transaction](a-rename-took-no-right-away.md)
 - [A renamed column took no right away](a-renamed-column-took-no-right-away.md)
 - [A renewed function fails a check that casts](a-renewed-function-fails-a-check-that-casts.md)
@@ -451,6 +460,8 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A request that had committed was told to retry](a-committed-request-was-told-to-retry.md)
 - [A reset lost the default role](a-reset-lost-the-default-role.md)
 - [A restart of the source undid `--no-compare`](a-restart-of-the-source-undid-no-compare.md)
+- [A restore computed stored values again](a-restore-computed-stored-values-again.md)
+- [A restore in parts named no privileges to review](a-restore-in-parts-named-no-privileges.md)
 - [A restore kept the indexes that 0.4.0 had misread](a-restore-kept-misread-indexes.md)
 - [A restore let any user of the machine in](a-restore-asked-for-no-password.md)
 - [A restore that is killed at its start is stuck](a-restore-that-is-killed-at-its-start-is-stuck.md)
@@ -463,9 +474,11 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A restored table was opened by default privileges](a-restored-table-had-grants.md)
 - [A restored view kept the names of objects as text](a-restored-view-named-objects-in-text.md)
 - [A restriction came before an earlier cascade](a-restriction-came-before-an-earlier-cascade.md)
+- [A resumed backup mixed two histories](a-resumed-backup-mixed-two-histories.md)
 - [A retry found a constraint that then vanished](a-retry-found-a-constraint-that-then-vanished.md)
 - [A retry that set its sequence further on failed](a-retry-that-set-its-sequence-further-failed.md)
 - [A revision was kept out by its own attempt](a-revision-was-kept-out-by-its-own-attempt.md)
+- [A revocation list did not count](a-revocation-list-did-not-count.md)
 - [A REVOKE overlooked a newer grant](a-revoke-overlooked-a-newer-grant.md)
 - [A REVOKE was late at another gateway](a-revoke-was-late-at-another-gateway.md)
 - [A REVOKE was late for the statement behind a COPY](a-revoke-was-late-behind-a-copy.md)
@@ -498,9 +511,11 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A row was checked from a later snapshot than that of its read](a-row-was-checked-from-after-its-read.md)
 - [A row was computed from another row's values](a-row-was-computed-from-another-rows-values.md)
 - [A row whose index entry failed could not be deleted](a-row-whose-entry-failed-could-not-be-deleted.md)
+- [A row's constructor passed for leakproof](a-rows-constructor-passed-for-leakproof.md)
 - [A running statement overlooked setval, if its clock had stood still](a-running-statement-overlooked-setval.md)
 - [A sale after a load stalled](a-sale-after-a-load-stalled.md)
 - [A scan never got past a purge](a-scan-never-got-past-a-purge.md)
+- [A scheduled backup deleted through a link](a-scheduled-backup-deleted-through-a-link.md)
 - [A schema collided with an export's claim](a-schema-collided-with-an-exports-claim.md)
 - [A schema without USAGE was searched, and its types could be named](a-closed-schema-was-searched.md)
 - [A schema's owner could not drop its objects](a-schemas-owner-could-not-drop-its-objects.md)
@@ -532,7 +547,9 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A shift under an exclusion constraint stopped a subscriber](a-shift-under-an-exclusion-constraint-stopped-a-subscriber.md)
 - [A sick replica that still answered was never replaced](a-sick-replica-that-answers-is-never-replaced.md)
 - [A silent gateway passed for a user of a database](a-silent-gateway-passed-for-a-user.md)
+- [A slot had two consumers](a-slot-had-two-consumers.md)
 - [A slot is lost with moves and repairs](a-slot-is-lost-with-moves-and-repairs.md)
+- [A slot missed a middling load into a table with rows](a-slot-missed-a-middling-load.md)
 - [A slow block ran twice](a-slow-block-ran-twice.md)
 - [A slow gateway, a vanished client and a slow disk went unnoticed](slow-peers-went-unnoticed.md)
 - [A slow lone update failed for a scale](a-slow-lone-update-failed-for-a-scale.md)
@@ -600,6 +617,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A swap missed the rows of a reloaded partition](a-swap-missed-a-reloaded-partition.md)
 - [A swap of a view missed a turn of the view below it](a-swap-missed-a-turn-of-the-view-below.md)
 - [A swap of schemas left a row behind](a-swap-of-schemas-left-a-row-behind.md)
+- [A switch stopped the primary although it could not succeed](a-switch-stopped-the-primary-in-vain.md)
 - [A table changed under a loop's function](a-table-changed-under-a-loops-function.md)
 - [A table changed under its deferred checks](a-table-changed-under-its-deferred-checks.md)
 - [A table could not be read once one of its expressions was broken](a-table-that-could-not-be-read.md)
@@ -702,6 +720,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [An entry that was never committed condemned its machine](an-uncommitted-entry-condemned-a-machine.md)
 - [An error showed a row of a closed partition](an-error-showed-a-row-of-a-closed-partition.md)
 - [An exclusion's keys were listed in their stored order](an-exclusions-keys-were-listed-in-stored-order.md)
+- [An expired authority went on vouching](an-expired-authority-went-on-vouching.md)
 - [An expired password opened the console](an-expired-password-opened-the-console.md)
 - [An export encoded its prefix](an-export-encoded-its-prefix.md)
 - [An export named too early a time](an-export-named-too-early-a-time.md)
@@ -764,6 +783,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [An imported partition lost its table's identity](an-imported-partition-lost-its-tables-identity.md)
 - [An imported role bypassed the policies of other databases](an-imported-role-bypassed-the-policies-of-other-databases.md)
 - [An imported role escaped its group's restrictive policy](an-imported-role-escaped-its-groups-restrictive-policy.md)
+- [An imported role turned off foreign keys in every database](an-imported-role-turned-off-foreign-keys-everywhere.md)
 - [An importer ended at a partition that had come and gone](an-importer-ended-at-a-partition-that-had-come-and-gone.md)
 - [An importer failed because another had finished its import](an-importer-failed-when-another-finished.md)
 - [An importer ran a stranger's default](an-importer-ran-a-strangers-default.md)
@@ -847,6 +867,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [Deleting a parent with a NULL removed another row's index entry](a-null-parent-took-another-entry.md)
 - [Deltas overflowed a check's sum](deltas-overflowed-a-checks-sum.md)
 - [Deltas overran full disks](deltas-overran-full-disks.md)
+- [Diagnostics told of hidden rows](diagnostics-told-of-hidden-rows.md)
 - [Doubtful names and locks were misjudged](doubtful-names-and-locks-were-misjudged.md)
 - [DROP INDEX took a partition's primary key](drop-index-took-a-partitions-primary-key.md)
 - [DROP … CASCADE emptied a table](a-cascade-that-emptied-a-table.md)
@@ -956,6 +977,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [Rows were locked that nobody fetched](rows-are-locked-before-they-are-fetched.md)
 - [Rows were taken until every store died](rows-were-taken-until-every-store-died.md)
 - [Savepoints filled the gateway](savepoints-filled-the-gateway.md)
+- [Scheduled backups deleted each other](scheduled-backups-deleted-each-other.md)
 - [Search met changes of schema and the feed](search-met-changes-of-schema-and-the-feed.md)
 - [Serial ids did not rise in time](serial-ids-did-not-rise.md)
 - [SET CONSTRAINTS forgot pending checks](set-constraints-forgot-pending-checks.md)
@@ -995,6 +1017,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [The commit went by the modes of constraints](the-commit-went-by-the-modes-of-constraints.md)
 - [The console logged no failed login](the-console-logged-no-failed-login.md)
 - [The console logged no successful login](the-console-logged-no-successful-login.md)
+- [The console showed the keys of rows to any member of `pg_monitor`](the-console-showed-keys-to-any-monitor.md)
 - [The console took a retired password in an outage (K14)](the-console-took-a-retired-password-in-an-outage.md)
 - [The constants of routines and wide tables stayed uncharged](constants-of-routines-and-wide-tables-stayed-uncharged.md)
 - [The current LSN was ahead of its transaction's snapshot](the-current-lsn-was-ahead-of-the-snapshot.md)
@@ -1008,11 +1031,14 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [The first superuser's login lacked its defaults](a-login-lacked-its-defaults.md)
 - [The folded constants of checks stayed, and nobody was charged](folded-constants-stayed-uncharged.md)
 - [The gateway gave locks away as if they were hints](locks-are-given-away-as-hints.md)
+- [The gateways reclaimed the work of `upgrade`](the-gateways-reclaimed-an-upgrades-work.md)
 - [The last copies of a range were erased for two bad bytes](the-last-copies-were-erased.md)
+- [The late commits lacked a table that was loaded across the backup's end](the-late-commits-lacked-a-loaded-table.md)
 - [The memory limit left out code and waste](the-limit-left-out-code-and-waste.md)
 - [The model's clients had no keepalives](the-models-clients-had-no-keepalives.md)
 - [The nullable side of an outer join could be locked](the-nullable-side-of-a-join-is-locked.md)
 - [The order of joins decided how often a lateral subquery ran](the-order-of-joins-moved-a-volatile-subquery.md)
+- [The package gave the service's user a way to root](the-package-gave-a-way-to-root.md)
 - [The planner panicked at a partition with its columns in another order](a-guess-mixed-up-a-partitions-columns.md)
 - [The recorder's course for zones took silence for a spread cluster](the-zones-course-took-silence-for-health.md)
 - [The right to a check's function depended on who used the table first](rights-of-whoever-used-a-table-first.md)

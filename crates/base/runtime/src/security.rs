@@ -94,15 +94,18 @@ impl Tls {
         let listed = Revocations::from_pem(&pem.revoked)?;
         let revocations = listed.clone().with_hosts(&pem.removed_hosts, own);
         let (authorities, provider) = (sections::<CertificateDer>(&pem.authorities)?, provider());
-        let of_nodes = Authorities::new(&revocations.spare(&authorities))?.ok_or("no authority is trusted")?;
+        let of_nodes =
+            Authorities::new(&revocations.spare(&authorities))?.ok_or("no authority is trusted")?;
         let of_clients = Authorities::new(&listed.spare(&sections(&pem.client_authorities)?))?;
         let key = PrivateKeyDer::from_pem_slice(pem.key.as_bytes())?;
         let verifier = Arc::new(Verifier { authorities: of_nodes, revocations, is_mandatory: true });
         let as_callee = verifier.verify_server_cert(own, intermediates, &node_name(), &[], Calendar::now());
         let flaw = as_callee.and(verifier.verify_client_cert(own, intermediates, Calendar::now())).err();
         let (channel_binding, name) = (channel_binding(own), common_name(own));
-        let issuers = authorities.iter().filter(|it| chain.iter().any(|link| names::names_as_issuer(link, it)));
-        let expiry = chain.iter().filter_map(|it| expiry(it)).chain(issuers.filter_map(|it| expiry(it)).max()).min();
+        let issuers =
+            authorities.iter().filter(|it| chain.iter().any(|link| names::names_as_issuer(link, it)));
+        let expiry =
+            chain.iter().filter_map(|it| expiry(it)).chain(issuers.filter_map(|it| expiry(it)).max()).min();
         let to_peers = ClientConfig::builder_with_details(provider.clone(), Arc::new(Calendar))
             .with_safe_default_protocol_versions()?
             .dangerous()
@@ -205,7 +208,10 @@ fn node_name() -> ServerName<'static> {
 /// been joined. Elsewhere in a line it is a remark.
 fn pieces(text: &str) -> impl Iterator<Item = String> {
     const BEGINNING: &str = "\n-----BEGIN";
-    let text = format!("\n{text}").replace("\r\n", "\n").replace(['\u{feff}', '\r'], "\n").replace("----------BEGIN", "-----\n-----BEGIN");
+    let text = format!("\n{text}")
+        .replace("\r\n", "\n")
+        .replace(['\u{feff}', '\r'], "\n")
+        .replace("----------BEGIN", "-----\n-----BEGIN");
     Vec::from_iter(text.split(BEGINNING).skip(1).map(|rest| format!("-----BEGIN{rest}"))).into_iter()
 }
 

@@ -345,7 +345,9 @@ impl Marker {
     pub async fn write_again(self, database: &Database) -> Result<()> {
         // This commit needs no room, and the last of the backup's will.
         let topology = crate::switch::fresh_topology(database).await?;
-        if let Some(machines) = topology.ranges.pieces().iter().find_map(|(keys, _)| topology.machines_too_full_for(&keys.start)) {
+        if let Some(machines) =
+            topology.ranges.pieces().iter().find_map(|(keys, _)| topology.machines_too_full_for(&keys.start))
+        {
             bail!(transaction::Error::DisksFull(machines.join(", ").into()));
         }
         let write = async || {

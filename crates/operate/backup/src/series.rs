@@ -45,7 +45,11 @@ impl Member {
     /// A complaint about the first file that it lacks.
     async fn first_gap(&self) -> Result<Option<String>> {
         let store = self.archive.open()?;
-        if self.has_manifest { store.first_gap(&self.beginning).await } else { Ok(Some(store.missing(MANIFEST))) }
+        if self.has_manifest {
+            store.first_gap(&self.beginning).await
+        } else {
+            Ok(Some(store.missing(MANIFEST)))
+        }
     }
 }
 
@@ -145,8 +149,11 @@ async fn delete(Member { archive, beginning, .. }: Member) -> Result<Deleted> {
     let is_own = |name: &str| {
         // An interrupted write leaves NAME#1.
         let name = name.split_once('#').map_or(name, |(name, _)| name);
-        let has_ending = |(epoch, ending): (&str, &str)| epoch.parse::<u64>().is_ok() && ENDINGS.contains(&ending);
-        [ID, BEGINNING, MANIFEST].contains(&name) || is_epoch(name) || name.split_once('.').is_some_and(has_ending)
+        let has_ending =
+            |(epoch, ending): (&str, &str)| epoch.parse::<u64>().is_ok() && ENDINGS.contains(&ending);
+        [ID, BEGINNING, MANIFEST].contains(&name)
+            || is_epoch(name)
+            || name.split_once('.').is_some_and(has_ending)
     };
     let (mut own, strangers): (Vec<_>, Vec<_>) =
         entries.iter().partition(|(name, entry)| is_own(name) || **entry == Entry::Link);

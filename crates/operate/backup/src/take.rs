@@ -190,7 +190,11 @@ pub async fn mark(database: &Database) -> transaction::Result<Mark> {
     Ok(Mark { epoch, asked, answered: Timestamp::now().as_microsecond() })
 }
 
-pub(crate) async fn is_of_history(database: &Database, store: &Store<'_>, beginning: &Beginning) -> Result<bool> {
+pub(crate) async fn is_of_history(
+    database: &Database,
+    store: &Store<'_>,
+    beginning: &Beginning,
+) -> Result<bool> {
     store.is_of_history(beginning, &*fresh_topology(database).await?).await
 }
 
@@ -221,7 +225,8 @@ pub fn take(cluster: &Cluster, archive: &Archive, beginning: &Beginning, share: 
     let outcome = cluster.holding(beginning.epoch(), || {
         let own = share.positions().map(bucket_at);
         let stored = runtime::block_on(async { archive.open()?.survey(beginning, own.clone()).await })?;
-        let buckets = Vec::from_iter(own.zip(stored).filter_map(|(bucket, it)| it.is_err().then_some(bucket)));
+        let buckets =
+            Vec::from_iter(own.zip(stored).filter_map(|(bucket, it)| it.is_err().then_some(bucket)));
         let progress = crate::progress("backing up", buckets.len());
         let copy = async |database: &Database, store: &Store, bucket: &u8| {
             copy_bucket(database, store, beginning, *bucket).await

@@ -157,7 +157,9 @@ impl Console {
     }
 
     async fn admit(&self, request: &Request<Incoming>, client: &Client) -> Result<Visitor, Refusal> {
-        let Some(guard) = &self.guard else { return Ok(Visitor::Operator { name: None, is_superuser: true }) };
+        let Some(guard) = &self.guard else {
+            return Ok(Visitor::Operator { name: None, is_superuser: true });
+        };
         // A browser first asks without a password, which is not worth a line in the log.
         let offered = request.headers().get(header::AUTHORIZATION).ok_or(Refusal::Stranger)?;
         guard.admit(offered.as_bytes(), request.uri().path(), client, &self.failures).await
@@ -188,11 +190,10 @@ impl Console {
             "/" => ok("text/html", include_str!("../page/index.html").into()),
             "/style.css" => ok("text/css", include_str!("../page/style.css").into()),
             "/console.js" => ok("text/javascript", include_str!("../page/console.js").into()),
-            "/metrics" => {
-                ok(runtime::METRICS_CONTENT_TYPE, self.monitor.metrics(may_see_keys).into())
-            }
+            "/metrics" => ok(runtime::METRICS_CONTENT_TYPE, self.monitor.metrics(may_see_keys).into()),
             "/overview.json" => {
-                let (status, activity) = (self.monitor.status_with(may_see_keys), self.activity.borrow().summary(may_see_keys));
+                let (status, activity) =
+                    (self.monitor.status_with(may_see_keys), self.activity.borrow().summary(may_see_keys));
                 ok(
                     "application/json",
                     serde_json::json!({ "status": status, "activity": activity }).to_string().into(),

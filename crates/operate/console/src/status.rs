@@ -151,7 +151,8 @@ impl Monitor {
         let single_points = single_points(topology, |node| processes.get(&node).is_some_and(|it| it.ready));
         let mut processes: Vec<_> = processes.into_values().collect();
         let epoch = processes.iter().filter_map(|process| process.epoch).max();
-        let mut sessions = Sessions::of(topology.nodes_in(Role::Gateway).filter_map(|node| state.report(node)));
+        let mut sessions =
+            Sessions::of(topology.nodes_in(Role::Gateway).filter_map(|node| state.report(node)));
         if !may_see_keys {
             processes.iter_mut().for_each(|it| it.metrics.retain(|name, _| !crate::keys::is_in_metric(name)));
             sessions.blockers.iter_mut().for_each(|it| crate::keys::leave_out(&mut it.wait.lock));

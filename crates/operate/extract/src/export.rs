@@ -114,10 +114,11 @@ pub fn export(
         });
         let mut other_changes = Vec::new();
         if let Some(backup) = missing_from {
-            let [now, before] = [&plan.catalog_rows, &old_catalog_rows].map(|it| Schema::of(database_name, it));
+            let [now, before] =
+                [&plan.catalog_rows, &old_catalog_rows].map(|it| Schema::of(database_name, it));
             let catalogs = [&now?.catalog, &before?.catalog];
-            other_changes =
-                cluster.visit(async |database| changes_beside_rows(database, plan.epoch, backup, catalogs).await)?;
+            other_changes = cluster
+                .visit(async |database| changes_beside_rows(database, plan.epoch, backup, catalogs).await)?;
             summary["other_changes"] = other_changes.clone().into();
         }
         has_sent_summary = true;

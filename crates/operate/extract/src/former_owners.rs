@@ -3,8 +3,8 @@
 //! Up to 0.4.0, a change of owner left her the rights on columns that she had granted to herself. The catalog keeps no
 //! grantors and no former owners, so each is stored just as one that the new owner gave, and only a person can tell.
 
-use crate::schema::qualified;
 use crate::own_session;
+use crate::schema::qualified;
 use crate::schema::{Schema, living_catalog};
 use anyhow::Result;
 use backup::Cluster;

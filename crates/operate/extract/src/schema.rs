@@ -138,7 +138,8 @@ impl Schema {
 pub fn described(catalog: &Catalog, object: &Object) -> String {
     let name = if let Object::Routine(routine) = object { &routine.name } else { object.identity().2 };
     let is_in_schema = !object.is_shared() && !matches!(object, Object::Schema(_) | Object::Publication(_));
-    let name = if is_in_schema { qualified(catalog, object.identity().1, name) } else { quote_identifier(name) };
+    let name =
+        if is_in_schema { qualified(catalog, object.identity().1, name) } else { quote_identifier(name) };
     format!("the {} {name}", object.kind())
 }
 

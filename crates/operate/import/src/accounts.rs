@@ -153,7 +153,8 @@ impl Accounts {
         let settings = "SELECT pg_get_userbyid(setrole), setting, split_part(setting, '=', 1) LIKE '%.%'
                 OR lower(split_part(setting, '=', 1)) IN (SELECT lower(name) FROM pg_settings WHERE context = 'user')
             FROM pg_db_role_setting, unnest(setconfig) setting WHERE setdatabase = 0";
-        let only_here = format!("IN DATABASE {} ", identifier(&sql::value(target, "SELECT current_database()").await?));
+        let only_here =
+            format!("IN DATABASE {} ", identifier(&sql::value(target, "SELECT current_database()").await?));
         for [role, setting, is_anybodys] in
             sql::rows(source, settings).await?.into_iter().filter(|it| own.contains(&it[0]))
         {

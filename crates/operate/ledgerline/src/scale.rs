@@ -97,7 +97,9 @@ async fn note_removals(
     loop {
         let current = monitor.topology();
         let mut next = Topology::clone(&current);
-        removals::note(&mut next, &file.machines, |host| is_settled && removals::sharer_of(host, monitor).is_none());
+        removals::note(&mut next, &file.machines, |host| {
+            is_settled && removals::sharer_of(host, monitor).is_none()
+        });
         if next.removals == current.removals {
             return Ok(has_proposed);
         }

@@ -334,7 +334,14 @@ impl Context {
             (self.database, services.catalog(&services.database.begin_internal(), self.database).await?);
         let publications = join_names(catalog.publications().map(|it| &it.name));
         let (confirmed, takeover) = (None, None);
-        let state = SlotState { publications, database, plugin: plugin.into(), is_temporary: true, confirmed, takeover };
+        let state = SlotState {
+            publications,
+            database,
+            plugin: plugin.into(),
+            is_temporary: true,
+            confirmed,
+            takeover,
+        };
         let scope = SlotScope { database, wants_all_tables: plugin == TEST_DECODING };
         services
             .database
@@ -477,7 +484,10 @@ impl Services {
 }
 
 fn taken_over(name: &str) -> Error {
-    Error::new(code::OBJECT_IN_USE, format!("replication slot \"{name}\" has been taken over by another session"))
+    Error::new(
+        code::OBJECT_IN_USE,
+        format!("replication slot \"{name}\" has been taken over by another session"),
+    )
 }
 
 fn no_slot(name: &str) -> Error {

@@ -61,7 +61,8 @@ async fn reclaim_abandoned(services: &Services) -> Outcome<()> {
         let renewals = if terms.is_commands { RENEWALS_THAT_A_COMMAND_MAY_MISS } else { 1 };
         let has_missed_renewal =
             terms.expires < now.after(services.bulk.lease - renewals * services.renewal_interval());
-        if terms.expires == leases::UNDATED && (terms.is_commands || !is_held_by_nobody(services, key).await) {
+        if terms.expires == leases::UNDATED && (terms.is_commands || !is_held_by_nobody(services, key).await)
+        {
             _ = services.aside(async |transaction| services.renew(transaction, key).await).await;
         } else if is_over(&terms, now) {
             _ = reclaim(services, key, is_over).await;

@@ -313,6 +313,7 @@ fn check_option(name: &str, value: &str) -> Result<()> {
 
 /// That is a fault of ours, which passes.
 fn unheard(gateway: impl std::fmt::Display, database: &str) -> Error {
-    let message = format!("gateway {gateway} did not answer, and may have sessions in database \"{database}\"");
+    let message =
+        format!("gateway {gateway} did not answer, and may have sessions in database \"{database}\"");
     Error::new(code::SERIALIZATION_FAILURE, message)
 }

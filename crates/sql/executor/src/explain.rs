@@ -106,8 +106,17 @@ fn answer(execution: &Execution, options: Options, milliseconds: Option<f64>) ->
         (execution.program, execution.profile.as_ref().map(|it| it.take()).unwrap_or_default());
     let context = execution.context;
     // The routines and triggers that it has run have used tables too.
-    let shows_trips = execution.transaction.used_tables().iter().all(|(table, _)| context.may_be_told_of(table.0));
-    let printer = |profile, hides_rows| Printer { context, program, profile, options, subplans: Vec::new(), hides_rows, shows_trips };
+    let shows_trips =
+        execution.transaction.used_tables().iter().all(|(table, _)| context.may_be_told_of(table.0));
+    let printer = |profile, hides_rows| Printer {
+        context,
+        program,
+        profile,
+        options,
+        subplans: Vec::new(),
+        hides_rows,
+        shows_trips,
+    };
     let mut rehearsal = printer(Profile::default(), false);
     rehearsal.describe();
     let description = Description { milliseconds, ..printer(profile, rehearsal.hides_rows).describe() };
@@ -173,7 +182,9 @@ impl<'a> Printer<'a> {
         }
         if let Some(measures) = self.profile.operators.get(&std::ptr::from_ref(plan)) {
             item.actual = Some((measures.rows, measures.loops));
-            item.counts.extend((self.shows_trips && !self.hides_rows).then_some(("Round Trips", measures.round_trips)));
+            item.counts.extend(
+                (self.shows_trips && !self.hides_rows).then_some(("Round Trips", measures.round_trips)),
+            );
             item.milliseconds = self.options.shows_times.then_some(measures.micros as f64 / 1000.0);
         }
         if may_give_hidden_rows(plan) {

@@ -110,7 +110,8 @@ impl CatalogView<'_> {
         let slots = services.within(time_left, async { Ok(services.database.slots().await?) }).await?;
         let (uses, have_all_answered) = services.slots_in_use().await;
         if !have_all_answered && !slots.is_empty() {
-            self.context.warn(types::code::WARNING, "a gateway did not answer, so a slot may be active there");
+            self.context
+                .warn(types::code::WARNING, "a gateway did not answer, so a slot may be active there");
         }
         for (name, slot) in slots {
             let logical = LogicalSlot::from_topology(&name, &slot);

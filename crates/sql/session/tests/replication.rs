@@ -682,7 +682,8 @@ fn a_consumer_whose_slot_is_taken_over_is_sent_no_later_commit() {
     run_all(&mut world, &mut writer, &["SELECT pg_create_logical_replication_slot('s', 'test_decoding')"]);
     let (mut first, mut transcript) =
         (world.connect_for_replication(), Transcript::consuming_until("FFFFFFFF/0".parse().unwrap()));
-    let mut stream = Box::pin(first.session.replicate("START_REPLICATION SLOT s LOGICAL 0/0", &mut transcript));
+    let mut stream =
+        Box::pin(first.session.replicate("START_REPLICATION SLOT s LOGICAL 0/0", &mut transcript));
     world.cluster.block_on(select(&mut stream, Box::pin(writer.wait(1000))));
     assert!(consume(&mut world).unwrap_err().starts_with("55006"));
     world.silence_gateways();

@@ -298,16 +298,24 @@ fn a_consumer_gets_the_new_rows_by_every_route_into_a_table_with_rows() {
         routes.into_iter().flat_map(|route| [0, 1, 900].map(|old_rows| (route, old_rows)))
     {
         let mut world = World::on(Cluster::start_wide(|_| {}));
-        world.bulk_sizes =
-            BulkSizes { buffer_bytes: 16 << 10, least_bytes_for_files, shared_table_bytes: 16 << 10, ..FILES };
+        world.bulk_sizes = BulkSizes {
+            buffer_bytes: 16 << 10,
+            least_bytes_for_files,
+            shared_table_bytes: 16 << 10,
+            ..FILES
+        };
         let mut loader = world.set_up(TABLE);
-        world.ask(&mut loader, &format!("INSERT INTO t SELECT n % 3, -n, -n FROM generate_series(1, {old_rows}) n"));
+        world.ask(
+            &mut loader,
+            &format!("INSERT INTO t SELECT n % 3, -n, -n FROM generate_series(1, {old_rows}) n"),
+        );
         world.ask(&mut loader, "SELECT pg_create_logical_replication_slot('s', 'test_decoding')");
         world.ask(&mut loader, setting);
         let load = format!("INSERT INTO t SELECT n % 3, n, n FROM generate_series({rows}, 1, -1) n");
         assert_eq!(world.ask(&mut loader, &load), format!("INSERT 0 {rows}"));
         let insert = |id| format!("t: INSERT: hall:{} id:{id} code:{id} note[text]:null", id % 3);
-        let expected = ["BEGIN".into()].into_iter().chain((1..=rows).rev().map(insert)).chain(["COMMIT".into()]);
+        let expected =
+            ["BEGIN".into()].into_iter().chain((1..=rows).rev().map(insert)).chain(["COMMIT".into()]);
         assert!(consume(&mut world).unwrap() == Vec::from_iter(expected), "{route}, after {old_rows} rows");
     }
 }
@@ -319,9 +327,15 @@ fn a_slot_outlasts_files_that_every_replica_has_lost() {
         world.ask(&mut loader, "SELECT pg_create_logical_replication_slot('s', 'test_decoding')");
         (world, loader, other)
     };
-    at_every_moment(17, prepare, LOAD, |world, _| lose_all_files(world), |world, _, (), answer| {
-        assert_eq!((answer.as_str(), consume(world).map(|lines| lines.len())), ("INSERT 0 200", Ok(202)));
-    });
+    at_every_moment(
+        17,
+        prepare,
+        LOAD,
+        |world, _| lose_all_files(world),
+        |world, _, (), answer| {
+            assert_eq!((answer.as_str(), consume(world).map(|lines| lines.len())), ("INSERT 0 200", Ok(202)));
+        },
+    );
 }
 
 const INDEX: &str = "CREATE INDEX by_id ON t ((id % 2), code) INCLUDE (note)";

@@ -123,7 +123,8 @@ impl ServerCertVerifier for Verifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
         let spared = self.revocations.screen(own, intermediates)?;
-        self.authorities.vouch(own, now, |it| it.callees.verify_server_cert(own, &spared, name, ocsp_response, now))
+        self.authorities
+            .vouch(own, now, |it| it.callees.verify_server_cert(own, &spared, name, ocsp_response, now))
     }
 
     leave_signatures_to!(callees);

@@ -5,8 +5,8 @@ use crate::world::Write::{Add, Delete, Put};
 use crate::world::{World, Write, row, table_key};
 use bytes::Bytes;
 use protocol::message::probe::{FilePiece, Finding, LogPosition, Probe, Question};
-use protocol::message::row_log::{ReadLog, Tables};
 use protocol::message::read::{Hold, Scan};
+use protocol::message::row_log::{ReadLog, Tables};
 use protocol::{Attachment, Epoch, FileId, Key, KeyRange, KeySet, Message};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -140,7 +140,11 @@ fn keys_whose_file_has_not_come_are_logged_until_a_change_needs_their_rows() {
     assert_eq!([quiet, changed].map(|epoch| logged(&mut world, 0, &key, epoch)), [Some(0), None]);
     world.starved.clear();
     world.run_millis(5000);
-    assert_eq!(logged(&mut world, 0, &key, changed), Some(2), "a peer has the change, and the row that it found");
+    assert_eq!(
+        logged(&mut world, 0, &key, changed),
+        Some(2),
+        "a peer has the change, and the row that it found"
+    );
 }
 
 #[test]

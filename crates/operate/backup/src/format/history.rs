@@ -75,7 +75,10 @@ impl Store<'_> {
         if stored == through {
             for (name, _) in self.list(&beginning.starts_folder()).await? {
                 let since = name.rsplit(['/', '-']).nth(1).and_then(|it| it.parse().ok()).map(Epoch);
-                ensure!(names.contains(&name) || !since.is_some_and(|it| is_open(it) && is_listed(topology, it)), FORKED);
+                ensure!(
+                    names.contains(&name) || !since.is_some_and(|it| is_open(it) && is_listed(topology, it)),
+                    FORKED
+                );
             }
         }
         Ok(())

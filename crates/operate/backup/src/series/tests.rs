@@ -19,11 +19,15 @@ impl Folder {
         let folder = Folder(tempfile::tempdir().unwrap());
         for &(day, epoch) in backups {
             let snapshot = Mark { epoch: Epoch(epoch), asked: 0, answered: 0 };
-            let (archive, beginning) = (folder.series().member(&name(day)), Beginning { cluster: 1, snapshot, slot: None });
+            let (archive, beginning) =
+                (folder.series().member(&name(day)), Beginning { cluster: 1, snapshot, slot: None });
             runtime::block_on(async {
                 let store = archive.create().unwrap();
                 store.put_beginning(&beginning, None).await.unwrap();
-                let part = store.put_part(format!("{epoch}/rows"), &vec![(Key::default(), "row".into())]).await.unwrap();
+                let part = store
+                    .put_part(format!("{epoch}/rows"), &vec![(Key::default(), "row".into())])
+                    .await
+                    .unwrap();
                 store.put_index(&beginning.index_name(0), &[part]).await.unwrap();
                 store.put_index(&beginning.index_name(1), &[]).await.unwrap();
                 let path = |bucket| store.path(&beginning.index_name(bucket));

@@ -199,7 +199,11 @@ fn a_snapshot_is_of_the_histories_that_have_the_same_last_start_before_it() {
     with_backup(async |database, stream| {
         let (store, snapshot) = (stream.open().await.unwrap(), stream.beginning.epoch().0);
         let with = |starts: &[(u64, u32)]| {
-            let starts = starts.iter().map(|&(since, nonce)| protocol::Timeline { term: 2, since: Epoch(since), nonce });
+            let starts = starts.iter().map(|&(since, nonce)| protocol::Timeline {
+                term: 2,
+                since: Epoch(since),
+                nonce,
+            });
             Topology { cold_starts: starts.collect(), ..Topology::clone(&database.topology()) }
         };
         store.put_origin(stream.beginning, &with(&[(0, 1)])).await.unwrap();
@@ -211,7 +215,11 @@ fn a_snapshot_is_of_the_histories_that_have_the_same_last_start_before_it() {
             (&[(0, 2)], false),
             (&[later; protocol::limits::SHORT_LIST], false),
         ] {
-            assert_eq!(store.is_of_history(stream.beginning, &with(starts)).await.unwrap(), is_same, "{starts:?}");
+            assert_eq!(
+                store.is_of_history(stream.beginning, &with(starts)).await.unwrap(),
+                is_same,
+                "{starts:?}"
+            );
         }
     });
 }

@@ -19,7 +19,12 @@ pub struct Fit {
 
 impl Fit {
     /// It reads the rows as they are stored, in no session and so with nobody's rights.
-    pub async fn of_rows(database: &Database, schema: &Schema, [was, is]: [&Layout; 2], holder: Holder) -> Result<Fit> {
+    pub async fn of_rows(
+        database: &Database,
+        schema: &Schema,
+        [was, is]: [&Layout; 2],
+        holder: Holder,
+    ) -> Result<Fit> {
         let (mut fit, table, epoch) = (Fit::default(), &is.table, living_catalog(database).await?.0.epoch);
         for bucket in (0..=u8::MAX).filter(|_| table.partitioning.is_none()) {
             let mut scan = TableScan::new(database, epoch, keys_of(table, bucket.into())).await?;

@@ -76,7 +76,11 @@ async fn mend(
     }
     // Nothing records that an older release wrote these rows, and a function's former body could have given the same values.
     if let Holder::Default(place) = holder
-        && table.columns[place].default.iter().flat_map(|sql| &sql.resolution).any(|it| it.conditions.is_some())
+        && table.columns[place]
+            .default
+            .iter()
+            .flat_map(|sql| &sql.resolution)
+            .any(|it| it.conditions.is_some())
     {
         return tell_of_unexplained(renewal, schema, table, place);
     }
@@ -175,7 +179,12 @@ fn tell_of_unexplained(renewal: &Renewal<'_>, schema: &Schema, table: &Table, pl
     ))
 }
 
-async fn all_rows_fit(renewal: &Renewal<'_>, schema: &Schema, table: &Rc<Table>, holder: Holder) -> Result<bool> {
+async fn all_rows_fit(
+    renewal: &Renewal<'_>,
+    schema: &Schema,
+    table: &Rc<Table>,
+    holder: Holder,
+) -> Result<bool> {
     let layout = layout(schema, &schema.catalog, table)?;
     Ok(!Fit::of_rows(renewal.database, schema, [&layout, &layout], holder).await?.has_unexplained)
 }

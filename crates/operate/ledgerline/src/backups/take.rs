@@ -51,7 +51,8 @@ pub fn backup(Backup { target, to, part, follow, interval, stop, keep }: Backup)
         ensure!(backup::stop_following(&cluster, &archive)?, "the cluster keeps no changes for {archive}");
         return crate::say(format_args!("The cluster keeps no more changes for {archive}."));
     }
-    let series = keep.map(|keep| (Series { cluster: cluster.topology.cluster, folder: archive.clone() }, keep));
+    let series =
+        keep.map(|keep| (Series { cluster: cluster.topology.cluster, folder: archive.clone() }, keep));
     let archive = series.as_ref().map_or(Ok(archive), |(series, _)| series.next(&cluster))?;
     let beginning = backup::begin(&cluster, &archive, part, follow)?;
     let mut attempt = Attempt { cluster: cluster.clone(), archive, beginning, part, started };
@@ -63,7 +64,9 @@ pub fn backup(Backup { target, to, part, follow, interval, stop, keep }: Backup)
         // The first part to find the snapshot lost chooses the next for all.
         let is_given_up = || part != Share::ALL && backup::is_replaced(&attempt.archive, &attempt.beginning);
         match outcome {
-            Err(error) if (error.is::<SnapshotLost>() || is_given_up()) && fresh_starts < MOST_FRESH_STARTS => {
+            Err(error)
+                if (error.is::<SnapshotLost>() || is_given_up()) && fresh_starts < MOST_FRESH_STARTS =>
+            {
                 attempt.beginning = backup::begin_again(&cluster, &attempt.archive, &attempt.beginning)?
             }
             Err(error) => return Err(error),
@@ -73,7 +76,9 @@ pub fn backup(Backup { target, to, part, follow, interval, stop, keep }: Backup)
     let deleted = series.map_or(Ok(Vec::new()), |(series, keep)| series.trim(&attempt.archive, keep))?;
     deleted.iter().try_for_each(|Deleted { archive, strangers }| match strangers.is_empty() {
         true => crate::say(format_args!("Deleted {archive}.")),
-        false => crate::say(format_args!("Deleted the backup in {archive}, and left {}.", strangers.join(", "))),
+        false => {
+            crate::say(format_args!("Deleted the backup in {archive}, and left {}.", strangers.join(", ")))
+        }
     })
 }
 
@@ -98,10 +103,14 @@ impl Attempt {
             let end = target.outlast(|cluster, change| {
                 let mut ended = ended.clone();
                 let given_up = ended.changed().map(|_| anyhow!("the backup has been given up"));
-                let interruption = async { tokio::select! { error = change => error, error = given_up => error } };
+                let interruption = async {
+                    tokio::select! { error = change => error, error = given_up => error }
+                };
                 backup::follow(cluster, &archive, &beginning, interval, &following, interruption)
             })?;
-            crate::say(format_args!("{archive} has been sealed at {end}, so this cluster takes no more commits."))
+            crate::say(format_args!(
+                "{archive} has been sealed at {end}, so this cluster takes no more commits."
+            ))
         };
         let take = async {
             crate::on_thread(move || this.take()).await?;

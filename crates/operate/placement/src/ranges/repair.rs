@@ -32,7 +32,8 @@ pub fn finish_copies(draft: &mut Draft, topology: &Topology, survey: &Survey) {
                 draft.edit(index, "copies_abandoned", |piece| {
                     piece.spec.joining.retain(|other| *other != join)
                 });
-            } else if keeper.is_some_and(|it| !survey.is_dead(it) || piece.spec.replicas.iter().any(is_safe)) {
+            } else if keeper.is_some_and(|it| !survey.is_dead(it) || piece.spec.replicas.iter().any(is_safe))
+            {
                 // The journals keep what a range's second best replica has yet to replay. So while only keepers have the
                 // end of the row log, one joiner serves the rows, and the others only have them.
             } else if is_safe(&join.node) && join.replaces.is_none_or(may_replace)

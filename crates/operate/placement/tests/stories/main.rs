@@ -234,8 +234,16 @@ fn silent_replicas_stay_in_their_range_while_no_other_has_the_row_log() {
     assert_eq!(replicas(&fleet), old, "they may be back soon");
     fleet.run(120);
     let (kept, new): (Vec<_>, Vec<_>) = replicas(&fleet).into_iter().partition(|node| old.contains(node));
-    assert_eq!((kept, new.len()), (old.clone(), 1), "one serves the rows, and two would let the journals go on");
-    assert_eq!(fleet.topology().ranges.get(&keys.start).1.joining.len(), 2, "the rows have three copies all the same");
+    assert_eq!(
+        (kept, new.len()),
+        (old.clone(), 1),
+        "one serves the rows, and two would let the journals go on"
+    );
+    assert_eq!(
+        fleet.topology().ranges.get(&keys.start).1.joining.len(),
+        2,
+        "the rows have three copies all the same"
+    );
     for is_slot_dropped in [false, true] {
         fleet.edit(|topology| topology.slots.retain(|_, _| !is_slot_dropped));
         fleet.run(30);

@@ -30,15 +30,17 @@ impl Context {
     pub async fn require_right_to_stop(&self, targets: &[Oid]) -> Outcome<()> {
         // The transaction's own catalog may be older than the other session's role.
         let (services, actor) = (&self.services, self.role());
-        let roles = services.aside(async |transaction| services.catalog(transaction, self.database).await).await?;
+        let roles =
+            services.aside(async |transaction| services.catalog(transaction, self.database).await).await?;
         for &target in targets {
             if roles.is_superuser(target) && !roles.is_superuser(actor) {
                 return Err(denied("must be a superuser to stop a superuser's session").into());
             }
             if !roles.acts_as(actor, target) && !roles.acts_as(actor, SIGNAL_BACKEND) {
-                return Err(
-                    denied("must be a member of the session's role, or of pg_signal_backend, to stop it").into()
-                );
+                return Err(denied(
+                    "must be a member of the session's role, or of pg_signal_backend, to stop it",
+                )
+                .into());
             }
         }
         Ok(())

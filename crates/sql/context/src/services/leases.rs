@@ -203,7 +203,13 @@ impl Services {
             if now >= expires || present_wraparound(transaction).await? != wraparound {
                 return Err(expired());
             }
-            let terms = Terms { began: now, expires, storages: storages.clone(), purpose, is_commands: self.is_command() };
+            let terms = Terms {
+                began: now,
+                expires,
+                storages: storages.clone(),
+                purpose,
+                is_commands: self.is_command(),
+            };
             transaction.put(key.clone(), terms.encode())?;
             Ok(now)
         };
@@ -215,7 +221,8 @@ impl Services {
     pub async fn lease_part(&self, transaction: &Transaction, purpose: Purpose) -> Outcome<Rc<Lease>> {
         let part = purpose.part().expect("a lease on storage is not taken in the client's transaction");
         let (key, began) = (key_of(part.oid), transaction.snapshot().await?);
-        let terms = Terms { began, expires: UNDATED, storages: Vec::new(), purpose, is_commands: self.is_command() };
+        let terms =
+            Terms { began, expires: UNDATED, storages: Vec::new(), purpose, is_commands: self.is_command() };
         transaction.put(key.clone(), terms.encode())?;
         Ok(self.hold(key, began, Vec::new()))
     }

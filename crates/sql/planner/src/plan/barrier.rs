@@ -22,7 +22,9 @@ impl Expr {
                 }
                 Op::Slot(_) | Op::And | Op::Or | Op::Not | Op::IsNull | Op::Coalesce | Op::Collate(_) => true,
                 // Its rows are constructed, and so are judged by the next line.
-                Op::CompareRows(_) => part.arguments.iter().all(|it| matches!(it.op, Op::Record(_) | Op::Constant(_))),
+                Op::CompareRows(_) => {
+                    part.arguments.iter().all(|it| matches!(it.op, Op::Record(_) | Op::Constant(_)))
+                }
                 Op::Record(_) | Op::Compare(_) | Op::IsDistinct => has_no_record,
                 Op::Quantified { test, .. } => has_no_record && matches!(**test, Op::Compare(_)),
                 _ => part.is_noop_cast(),

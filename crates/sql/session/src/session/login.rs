@@ -40,7 +40,12 @@ impl Claim {
     pub fn groups(&self) -> Vec<String> {
         let groups = self.catalog.role_named(&self.user).map(|role| self.catalog.all_memberships(role.oid));
         // As in PostgreSQL, `+public` in a host rule matches nobody.
-        groups.into_iter().flatten().filter(|&oid| oid != EVERYONE).filter_map(|oid| Some(self.catalog.role(oid)?.name.clone())).collect()
+        groups
+            .into_iter()
+            .flatten()
+            .filter(|&oid| oid != EVERYONE)
+            .filter_map(|oid| Some(self.catalog.role(oid)?.name.clone()))
+            .collect()
     }
 }
 
