@@ -9,8 +9,6 @@ Fix: mark every scan below a barrier.
 CONTROL=1 hides the rows by a WHERE, and holds. PostgreSQL leaks the same by its list of common values (ON_POSTGRES=1 fails too), so this
 breaks only what the manual and the changelog newly claim. 3c6d0995 has it too.
 """
-import re
-
 from rig import *
 
 ASKED = range(100, 170)
