@@ -55,6 +55,7 @@ pub use state::change_list::{
 };
 pub use state::copies::Succession;
 pub use state::departures::WrittenRows;
+pub use state::fetched::FetchingApart;
 pub use state::found_rows::{FirstRun, FoundRows};
 pub use state::gaps::Clashes;
 pub use state::moves::{Crossing, Departures};

@@ -124,6 +124,9 @@ impl Transaction {
         if originals.is_some() && self.locks_held() + keys.len() > MOST_LOCKS_OF_BULK_WORK {
             rarely(|| self.escalate(keys)).await?;
         }
+        if self.holds_old_rows() {
+            rarely(|| self.require_unchanged_since_fetch(keys)).await?;
+        }
         let both = (mode == LockMode::UpdateParent).then(|| parents::with_parent_locks(keys, &self.state()));
         let is_late = both.is_some() && wait == Wait::Forever && self.has_just_taken_rows_first(keys);
         let keys = both.as_deref().unwrap_or(keys);

@@ -9,6 +9,7 @@ pub(crate) mod buffer;
 pub(crate) mod change_list;
 pub(crate) mod copies;
 pub(crate) mod departures;
+pub(crate) mod fetched;
 mod few_rows;
 mod following;
 pub(crate) mod found_rows;
@@ -50,6 +51,7 @@ use crate::read::inflow::SharedInflow;
 use crate::read::lookups::STORAGE_IS_SLOW;
 use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
+use crate::state::fetched::Fetched;
 use crate::state::gaps::Gaps;
 use crate::state::left_behind::LeftBehind;
 use crate::state::past::Past;
@@ -158,6 +160,7 @@ pub(crate) struct State {
     reads_patiently: bool,
     /// Of the rows that such a statement has read.
     row_sizes: RowSizes,
+    fetched: Fetched,
     pub reads: ReadSet,
     searches: Searches,
     gaps: Gaps,
@@ -204,6 +207,9 @@ impl State {
     }
 
     pub fn note(&mut self, reading: Reading, target: impl FnOnce() -> Target) {
+        if !matches!(reading, Reading::Schema) {
+            self.fetched.note(self.snapshot.epoch());
+        }
         if self.redefined.is_empty() {
             self.note_as_asked(reading, target);
         } else if let Some(target) = self.note_if_redefined(reading, target()) {
@@ -272,7 +278,7 @@ impl State {
             ($($field:ident),*) => { $(std::mem::swap(&mut self.$field, &mut other.$field);)* };
         }
         swap_back!(membership, permit, class, trace, predictor, intentions, waited, inflow, exchanges);
-        swap_back!(was_held_back, statement_is_writing, reads_patiently, has_made_savepoint);
+        swap_back!(was_held_back, statement_is_writing, reads_patiently, has_made_savepoint, fetched);
         self.predictor.forget_lesson();
     }
 
@@ -304,6 +310,7 @@ impl State {
         let (writes, reads) = (self.statement_writes, self.statement_reads);
         let locks = self.queue_entries.start_of_statement();
         self.undo_unseen(Savepoint { writes, reads, locks, ..Savepoint::default() });
+        self.fetched.forget();
         self.searches.undo_statement();
         self.predictor.undo_statement();
         // The next run may keep to the rows that this one has found.
@@ -537,6 +544,7 @@ impl Transaction {
         (state.statement_reads, state.statement_writes) = (state.reads.mark(), state.writes.mark());
         state.is_between_statements = false;
         self.unpark_permit(&mut state);
+        state.fetched.forget();
         state.searches.begin_statement();
         state.left_behind.begin_statement();
         state.short_read = Some(ShortRead::begin(self.database.now()));
@@ -603,6 +611,7 @@ impl Transaction {
         (state.short_read, state.has_outgrown_short_read) = (None, false);
         state.membership.end_statement();
         state.is_between_statements = true;
+        state.fetched.forget();
         self.park_permit(&mut state);
         state.take_retraction_back();
         state.statement_is_writing = false;
@@ -1127,6 +1136,7 @@ impl Transaction {
     pub fn add(&self, key: Key, additions: &[Addition]) -> Result<()> {
         let mut state = self.state();
         assert_ne!(state.isolation, Isolation::ReadCommitted, "a delta to {key:?} could fail at commit");
+        state.require_no_old_rows()?;
         let snapshot = state.snapshot().expect("the row has been read");
         let row_bytes = state.row_sizes.bytes_of(&key);
         let counted = (!state.counted.is_empty()).then(|| key.clone());

@@ -14,8 +14,9 @@ use protocol::message::check::QueueMode;
 use protocol::{Key, rarely};
 
 impl Transaction {
-    /// Must come before the transaction draws a number that tells its place among others. It never has the statement run
-    /// again. If a row has changed, the snapshot follows, and if that cannot be, it fails as the commit would have.
+    /// Must come before the transaction draws a number that tells its place among others. If a row has changed, the
+    /// snapshot follows, and if that cannot be, it fails as the commit would have. The statement goes on with the rows that it
+    /// has [fetched](crate::state::fetched), and is run again only if it comes to lock or add to one that may be outdated.
     /// Returns the rows that it has locked.
     pub async fn lock_rows_of_deltas(&self, wait: Wait) -> Result<Vec<Key>> {
         self.note_ordered_draw(None);

@@ -91,6 +91,10 @@ impl Transaction {
         if changed.iter().any(|row| is_too_few || Some(row) < taken.last()) {
             Box::pin(self.look_again_if_stale(mark)).await?;
         }
+        if self.holds_old_rows() {
+            let keys = Vec::from_iter(taken.iter().flat_map(|&row| rows[row].iter().cloned()));
+            Box::pin(self.require_unchanged_since_fetch(&keys)).await?;
+        }
         for key in taken.iter().flat_map(|&row| rows[row].as_ref()) {
             if !self.state().staged.contains(key) {
                 self.state().note(Reading::Columns(Columns::ALL), || Target::Key(key.clone()));

@@ -65,6 +65,7 @@ impl State {
         if matches!(grounds, Grounds::Confirmed) {
             self.statements.forget_bases();
         }
+        self.fetched.note_move(to);
         self.nearby.clear();
         self.counted.clear();
         self.predictor.forget_reads();

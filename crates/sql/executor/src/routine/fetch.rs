@@ -93,6 +93,7 @@ impl<'a> Activation<'a> {
         each: RowLoop<'a>,
     ) -> Outcome<(Option<Flow<'a>>, bool)> {
         let [first, later] = if self.is_outside_block() { [1; 2] } else { BATCHES };
+        let _apart = self.caller.transaction.fetch_apart();
         let mut execution = self.begin(program, parameters, true).await?;
         let _looping =
             Looping::over(program.nesting.tables.iter().map(|layout| layout.table.oid), execution.context);

@@ -464,7 +464,7 @@ impl<'a> Activation<'a> {
     }
 
     async fn execute(&self, program: &Program, parameters: &[Value], wanted: Wanted) -> Outcome<Answer> {
-        let caller = self.as_caller();
+        let (caller, _apart) = (self.as_caller(), self.caller.transaction.fetch_apart());
         if caller.may_run_lowered(program)
             && wanted != Wanted::EvenIfItFails
             && let Some(answer) = caller.run_lowered(program, parameters, wanted).await?
