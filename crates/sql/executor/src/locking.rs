@@ -3,6 +3,7 @@
 pub(crate) mod candidates;
 pub(crate) mod first_run;
 pub(crate) mod found_rows;
+mod omitted;
 pub(crate) mod recheck;
 pub(crate) mod waiting;
 

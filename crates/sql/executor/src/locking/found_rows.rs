@@ -1,20 +1,18 @@
 //! Finds all the rows of an `UPDATE` or a `DELETE`, and locks them.
 
 use context::failure::{Failure, Outcome};
-use planner::expression::{Expr, Slot};
+use planner::expression::Expr;
 use planner::plan::{Action, KeyValues, LockScope, Node, Plan, Write};
 use protocol::{Epoch, HashMap, HashSet, Key};
 use transaction::{FoundRows, LockMode};
 use types::Value;
 
+use super::omitted::{Omitted, SHARE_OF_WHOLE_ROWS};
 use super::recheck::Target;
 use super::waiting::{Found, Locked};
 use super::{MOST_LOCKS, lock_rows_to_write};
 use crate::Execution;
 use crate::query::memory::Spool;
-
-/// A `DELETE` keeps whole rows until they take one part in this many of what would make it a rewrite.
-const SHARE_OF_WHOLE_ROWS: usize = 16;
 
 /// What goes with the spooled rows that a write has locked.
 #[derive(Default)]
@@ -40,7 +38,7 @@ impl Execution<'_> {
         }
         let outlasts_run = self.is_all_about_its_rows(input);
         let mut found = if outlasts_run { transaction.swap_found_rows(None) } else { None };
-        let keys =
+        let (keys, _) =
             self.find(write, input, rows, found.as_mut(), |key, _| self.is_first_change(input, key)).await?;
         let locked = self.lock_found(write, &keys).await;
         if outlasts_run {
@@ -67,9 +65,9 @@ impl Execution<'_> {
             lacks_pairs |= !is_kept;
             is_kept
         };
-        let keys = self.find(write, input, rows, None, is_kept).await?;
+        let (keys, omitted) = self.find(write, input, rows, None, is_kept).await?;
         drop(seen);
-        let locked = self.lock_and_renew(write, input, rows, keys, found_at).await?;
+        let locked = self.lock_and_renew(write, input, (rows, omitted.as_deref()), keys, found_at).await?;
         if lacks_pairs && locked.has_left_out { Err(self.start_afresh()) } else { Ok(locked) }
     }
 
@@ -83,7 +81,7 @@ impl Execution<'_> {
         found_at: Option<Epoch>,
     ) -> Outcome<RowsToWrite> {
         if let Some(found_at) = found_at {
-            return Box::pin(self.lock_and_renew(write, input, rows, vec![key], found_at)).await;
+            return Box::pin(self.lock_and_renew(write, input, (rows, None), vec![key], found_at)).await;
         }
         let keys = Vec::from_iter(self.is_first_change(input, &key).then_some(key));
         self.lock_found(write, &keys).await?;
@@ -95,7 +93,7 @@ impl Execution<'_> {
         &self,
         write: &Write,
         input: &Plan,
-        rows: &mut Spool<'_>,
+        (rows, omitted): (&mut Spool<'_>, Option<&Omitted<'_>>),
         keys: Vec<Key>,
         found_at: Epoch,
     ) -> Outcome<RowsToWrite> {
@@ -106,7 +104,7 @@ impl Execution<'_> {
             self.lock_to_change(&Vec::from_iter(whole.map(|([key], _)| key.clone())), true).await?;
             self.lock_found(write, keys.as_flattened()).await.map(|()| (0..keys.len()).collect())
         };
-        let (target, row_at) = (Target::of_write(write, input), |place| rows.row(place));
+        let (target, row_at) = (Target::of_write(write, input).without(omitted), |place| rows.row(place));
         let locked = self.lock_and_recheck(&target, &mut found, usize::MAX, row_at, lock).await?;
         let (mut kept, mut places) =
             (RowsToWrite { has_left_out: found.has_left_out, ..RowsToWrite::default() }, Vec::new());
@@ -126,61 +124,40 @@ impl Execution<'_> {
         }
         if self.context.settings().verifies_rechecks {
             let old = kept.keys.iter().cloned().zip((0..).map(|place| rows.row(place))).collect();
-            Box::pin(self.verify_old_rows(write, input, old)).await?;
+            Box::pin(self.verify_old_rows(&target, old)).await?;
         }
         Ok(kept)
     }
 
-    async fn find(
+    async fn find<'b>(
         &self,
-        write: &Write,
-        input: &Plan,
+        write: &'b Write,
+        input: &'b Plan,
         rows: &mut Spool<'_>,
         mut found: Option<&mut FoundRows>,
         mut is_kept: impl FnMut(&Key, &Spool) -> bool,
-    ) -> Outcome<Vec<Key>> {
+    ) -> Outcome<(Vec<Key>, Option<Box<Omitted<'b>>>)> {
         let (mut cursor, mut keys, mut scratch) = (self.open(input), Vec::new(), Vec::new());
-        let (mut needless, whole_bytes) =
+        let (mut omitted, whole_bytes) =
             (None, self.context.services.bulk.changed_bytes / SHARE_OF_WHOLE_ROWS);
         while cursor.next().await? {
-            if needless.is_none() && rows.outgrows(whole_bytes) {
-                needless = Some(self.needless_places(write, input, rows.slots));
+            if omitted.is_none() && rows.outgrows(whole_bytes) {
+                omitted = Some(Box::new(self.columns_to_omit(write, input, rows)));
             }
             let key = write.layout.row_key(&self.frame.borrow()[write.first..], &mut scratch);
             found.iter_mut().try_for_each(|found| found.note(&key))?;
             if is_kept(&key, rows) {
                 keys.push(key);
-                rows.push_without(needless.as_deref().unwrap_or_default())?;
+                match &mut omitted {
+                    Some(omitted) => omitted.push(rows)?,
+                    None => rows.push()?,
+                }
             }
             if self.is_too_large(write, |most| rows.outgrows(most)) {
                 return Err(Failure::TooManyRows);
             }
         }
-        Ok(keys)
-    }
-
-    /// The places among `slots` of the columns that nothing looks at once a row has been found. A plain `DELETE` needs only
-    /// those from which its keys follow. A recheck takes the others for changed, and so goes by the stored row.
-    #[cold]
-    fn needless_places(&self, write: &Write, input: &Plan, slots: &[Slot]) -> Vec<usize> {
-        let (layout, program) = (&write.layout, self.program);
-        let is_plain = matches!(write.action, Action::Delete)
-            && program.plan.inputs.first().is_some_and(|top| std::ptr::eq(top, input))
-            && program.outputs.is_empty()
-            && layout.table.triggers.is_empty()
-            && layout.table.successor.is_none()
-            && layout.family.is_none()
-            && layout.lineage.is_empty()
-            && !self.context.settings().verifies_rechecks;
-        let is_needed = |column: usize| {
-            let mut parts = layout.indexes.iter().flat_map(|index| index.keys.iter().chain(&index.predicate));
-            layout.key.contains(&column)
-                || parts.any(|part| part.reads(|place| place == column))
-                || layout.table.foreign_keys.iter().any(|key| key.columns.contains(&column))
-        };
-        let is_needless =
-            |slot: Slot| layout.slots(write.first).contains(&slot) && !is_needed(slot - write.first);
-        (0..slots.len()).filter(|place| is_plain && is_needless(slots[*place])).collect()
+        Ok((keys, omitted.filter(|it| !it.places.is_empty())))
     }
 
     /// A join may find a row twice, and two parts of a statement may. It is changed once.

@@ -16,6 +16,7 @@ use smallvec::{SmallVec, smallvec};
 use transaction::{Reading, existence_key};
 use types::{Error, Value, code};
 
+use super::omitted::Omitted;
 use crate::Execution;
 use crate::write::apply::{Change, Changes};
 
@@ -32,6 +33,8 @@ pub(crate) struct Target<'a> {
     /// A changed row is rechecked before it is queued for again, so that one which is left out keeps nobody waiting.
     /// Not so if that has effects, or if it is not known which rows will be taken.
     pub(super) is_rechecked_first: bool,
+    /// Present if some of the found rows have been kept only in part.
+    pub(super) omitted: Option<&'a Omitted<'a>>,
 }
 
 /// What has become of a row by the time of its lock.
@@ -72,14 +75,18 @@ impl<'a> Target<'a> {
         let tables = lock.tables.iter().map(|(layout, first)| (&**layout, *first)).collect();
         let (recheck, shares_keys) = (lock.recheck.as_deref(), lock.scope == LockScope::Key);
         let is_rechecked_first = lock.wait != LockWait::Skip && !recheck.is_some_and(Recheck::is_volatile);
-        Target { tables, recheck, input, shares_keys, clauses: &[], is_rechecked_first }
+        Target { tables, recheck, input, shares_keys, clauses: &[], is_rechecked_first, omitted: None }
     }
 
     pub fn of_write(write: &'a Write, input: &'a Plan) -> Target<'a> {
         let (tables, recheck) = (smallvec![(&*write.layout, write.first)], write.recheck.as_deref());
         let is_rechecked_first = !recheck.is_some_and(Recheck::is_volatile);
         let clauses = if let Action::Merge(clauses) = &write.action { &clauses[..] } else { &[] };
-        Target { tables, recheck, input, shares_keys: false, clauses, is_rechecked_first }
+        Target { tables, recheck, input, shares_keys: false, clauses, is_rechecked_first, omitted: None }
+    }
+
+    pub(super) fn without(self, omitted: Option<&'a Omitted<'a>>) -> Target<'a> {
+        Target { omitted, ..self }
     }
 
     /// Whether a row that has gone from one key to the other is still in its table.
@@ -310,19 +317,15 @@ impl Execution<'_> {
         }
     }
 
-    /// For `ledgerline.verify_rechecks`: each of the `rows` that `write` is about to replace is the one at its key.
-    pub(crate) async fn verify_old_rows(
-        &self,
-        write: &Write,
-        input: &Plan,
-        rows: Vec<(Key, &[Value])>,
-    ) -> Outcome<()> {
-        let (target, (keys, rows)): (_, (Vec<_>, Vec<_>)) =
-            (Target::of_write(write, input), rows.into_iter().unzip());
+    /// For `ledgerline.verify_rechecks`: each of the `rows` that a write is about to replace is the one at its key.
+    pub(crate) async fn verify_old_rows(&self, target: &Target<'_>, rows: Vec<(Key, &[Value])>) -> Outcome<()> {
+        let ((layout, first), omitted) = (target.tables[0], target.omitted.map_or(&[][..], |it| &it.places));
+        let is_kept = |slot| omitted.iter().all(|&place| target.input.live[place] != slot);
+        let (keys, rows): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
         let stored = self.transaction.get_as_of(self.past.as_ref(), &keys, &[], Reading::Untracked).await?;
         for ((key, row), stored) in governor::paced(&keys).zip(rows).zip(&stored) {
-            let columns = self.columns_of(&write.layout, write.first, key, stored)?;
-            if columns.is_none_or(|columns| columns.iter().any(|column| target.differs(row, column))) {
+            let columns = self.columns_of(layout, first, key, stored)?;
+            if columns.is_none_or(|columns| columns.iter().any(|it| is_kept(it.0) && target.differs(row, it))) {
                 return Err(failed_verification("a write's old row is not the stored one"));
             }
         }

@@ -224,18 +224,28 @@ impl Execution<'_> {
     ) -> Outcome<Vec<Option<Fate>>> {
         let (found_at, _) = found.snapshots.expect("only READ COMMITTED rechecks");
         let mut fates = Vec::with_capacity(indexes.len());
-        for indexes in indexes.chunks(REREAD_AT_ONCE) {
+        for indexes in indexes.chunks(target.omitted.map_or(usize::MAX, |it| it.most_rows()).min(REREAD_AT_ONCE)) {
+            let mut whole = Vec::new();
+            if let Some(omitted) = target.omitted {
+                let rows = indexes.iter().map(|&index| (found.places[index], row_at(found.places[index])));
+                whole = Box::pin(self.whole_rows(omitted, rows, found_at)).await?;
+            }
+            let mut whole = whole.into_iter();
             let keys = Vec::from_iter(indexes.iter().flat_map(|&index| found.keys[index].as_ref()).cloned());
             let stored =
                 self.transaction.get_as_of(self.past.as_ref(), &keys, &[], Reading::Untracked).await?;
             let mut stored = &stored[..];
             for &index in indexes {
-                let (row, keys) = (row_at(found.places[index]), found.keys[index].as_ref());
+                let (whole, keys) = (whole.next().flatten(), found.keys[index].as_ref());
+                let row = whole.as_deref().unwrap_or(row_at(found.places[index]));
                 let own = stored.split_off(..keys.len()).expect("each key has been read");
-                let fate = self.recheck(target, row, keys, own, found_at).await?;
+                let mut fate = self.recheck(target, row, keys, own, found_at).await?;
                 if self.context.settings().verifies_rechecks {
                     Box::pin(self.verify_recheck(target, row, keys, own, fate.as_ref(), found.may_differ))
                         .await?;
+                }
+                if let (Some(omitted), Some(Fate::Changed(row))) = (target.omitted, &mut fate) {
+                    omitted.omit_from(row);
                 }
                 fates.push(fate);
             }

@@ -96,6 +96,10 @@ impl Spool<'_> {
         self.length
     }
 
+    pub fn bytes(&self) -> usize {
+        self.memory.bytes()
+    }
+
     pub fn is_full(&self) -> bool {
         self.memory.is_full()
     }
@@ -107,17 +111,17 @@ impl Spool<'_> {
 
     /// Keeps the row that is in the frame.
     pub fn push(&mut self) -> Result<()> {
-        self.push_without(&[])
+        self.push_without(&[]).map(drop)
     }
 
-    /// The same, with NULL at these places among its slots.
+    /// The same, with NULL at these places among its slots. Returns how many bytes that has saved.
     #[inline]
-    pub fn push_without(&mut self, places: &[usize]) -> Result<()> {
+    pub fn push_without(&mut self, places: &[usize]) -> Result<usize> {
         let start = self.values.len();
         self.execution.save(self.slots, &mut self.values);
-        places.iter().for_each(|place| self.values[start + place] = Value::Null);
+        let saved = places.iter().map(|place| std::mem::take(&mut self.values[start + place]).size_bytes()).sum();
         self.length += 1;
-        self.memory.add_row(&self.values[self.values.len() - self.slots.len()..])
+        self.memory.add_row(&self.values[start..]).map(|()| saved)
     }
 
     pub fn row(&self, place: usize) -> &[Value] {

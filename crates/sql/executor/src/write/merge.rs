@@ -186,7 +186,7 @@ impl Execution<'_> {
         }
         if self.context.settings().verifies_rechecks {
             let old = chosen.iter().filter_map(|step| Some((step.key.clone()?, step.row(rows)))).collect();
-            Box::pin(self.verify_old_rows(merge, input, old)).await?;
+            Box::pin(self.verify_old_rows(&target, old)).await?;
         }
         Ok(chosen)
     }
