@@ -15,6 +15,7 @@ pub mod copies;
 mod environment;
 pub mod failure;
 pub mod misread;
+pub mod newer_indexes;
 pub mod notifications;
 mod pace;
 pub mod replication;

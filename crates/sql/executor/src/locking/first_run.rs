@@ -11,7 +11,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use context::failure::{Failure, Outcome};
-use context::{Context, copies};
+use context::{Context, copies, newer_indexes};
 use planner::expression::Slot;
 use planner::plan::{Node, Program};
 use protocol::{Epoch, Key, TableId};
@@ -174,7 +174,8 @@ impl Execution<'_> {
         Some(self.runs.first.get()?.get()?.snapshot)
     }
 
-    /// Whether each table that it may read was there at `first`, as it is now. Any other would seem to lack rows.
+    /// Whether each table and index that it may read was there at `first`, as it is now. Any other would seem to lack rows.
+    /// No statement reads at an earlier snapshot without passing here.
     async fn had_same_tables_at(&self, first: Epoch) -> Outcome<bool> {
         // It still has the catalog of that run, and to use a table that has changed since will fail the transaction.
         if self.transaction.schema_version().await? <= first {
@@ -191,9 +192,15 @@ impl Execution<'_> {
         };
         let is_in_reach = |schema| !catalog.is_temporary(schema) || catalog.temporary_schema == Some(schema);
         let may_read_any = nesting.calls_stable || nesting.fires_stable;
-        let others = catalog.tables().filter(|table| may_read_any && is_in_reach(table.schema));
+        let others = Vec::from_iter(catalog.tables().filter(|it| may_read_any && is_in_reach(it.schema)));
+        let leaves = nesting.tables.iter().flat_map(|it| &it.family).flat_map(|it| &it.leaves);
+        let planned = nesting.tables.iter().chain(leaves.map(|leaf| &leaf.layout)).map(|it| &it.table);
+        let mut tables = planned.chain(others.iter().copied());
+        if tables.any(|table| newer_indexes::of(table, &earlier).next().is_some()) {
+            return Ok(false);
+        }
         let named = nesting.tables.iter().flat_map(|layout| layout.definitions.iter().copied());
-        let all = named.chain(others.map(|table| TableId(table.oid)));
+        let all = named.chain(others.iter().map(|table| TableId(table.oid)));
         let changed = Vec::from_iter(BTreeSet::from_iter(all.filter(|it| !is_same(it)).map(|it| it.0)));
         Ok(changed.is_empty()
             || copies::are_only_copied(context, self.transaction, (&earlier, first), &changed).await?)

@@ -143,7 +143,11 @@ impl Session {
             transaction.confirm_snapshot().await?;
             session.keep_to_run_before_plan(transaction);
             let context = &*session.context;
-            let program = part.map_or_else(|| session.program(call), |part| Ok(part.program.clone()))?;
+            let program = match (part, transaction.first_run()) {
+                (Some(part), _) => part.program.clone(),
+                (None, Some(first)) => Box::pin(session.program_for_rerun(call, transaction, &first)).await?,
+                (None, None) => session.program(call)?,
+            };
             *planned = Some(program.clone());
             if let Some(prepared) = call.prepared.filter(|prepared| prepared.columns.is_some()) {
                 prepared.check_columns(program.columns.as_ref())?;

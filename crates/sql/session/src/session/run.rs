@@ -5,14 +5,14 @@ use std::rc::Rc;
 
 use bulk::load;
 use context::failure::{Failure, Outcome};
-use context::{Context, copies, table_locks};
+use context::{Context, copies, newer_indexes, table_locks};
 use executor::{Execution, Lookout};
 use governor::boxed;
 use parser::Syntax;
 use planner::plan::Program;
 use protocol::rarely;
 use transaction::admission::Class;
-use transaction::{Isolation, Transaction};
+use transaction::{FirstRun, Isolation, Transaction};
 use types::{Error, Value, code};
 
 use super::locking::Locking;
@@ -245,6 +245,16 @@ impl Session {
         Ok(program)
     }
 
+    /// The same, for a run that is going to read at the snapshot of the `first`.
+    pub(super) async fn program_for_rerun(
+        &self,
+        call: Call<'_>,
+        transaction: &Transaction,
+        first: &FirstRun,
+    ) -> Outcome<Rc<Program>> {
+        newer_indexes::plan_without(&self.context, transaction, first.snapshot, || self.program(call)).await
+    }
+
     pub(super) async fn query(
         &mut self,
         call: Call<'_>,
@@ -279,7 +289,7 @@ impl Session {
         is_alone: bool,
         sink: &mut Sink<'_>,
     ) -> Outcome<Completion> {
-        let (transaction, program) = self.plan(call).await?;
+        let (transaction, mut program) = self.plan(call).await?;
         if let Some(prepared) = call.prepared.filter(|prepared| prepared.columns.is_some()) {
             prepared.check_columns(program.columns.as_ref())?;
         }
@@ -287,6 +297,9 @@ impl Session {
         let is_read_committed = transaction.isolation() == Isolation::ReadCommitted;
         let mut first_run = self.run_with_deltas.clone().filter(|_| may_pass && is_read_committed);
         let has_waited = self.run_before_plan.get_mut().is_some();
+        if let Some(kept_to) = first_run.clone().or_else(|| self.run_before_plan.get_mut().clone()) {
+            program = rarely(|| self.program_for_rerun(call, &transaction, &kept_to)).await?;
+        }
         if may_pass
             && is_read_committed
             && first_run.is_none()
