@@ -1419,3 +1419,40 @@
 [a] SELECT array_agg(id ORDER BY id) FROM carts WHERE marks > 0;
 --> array_agg:int4[]
 --> {1}
+
+=== a_condition_is_not_shown_a_row_that_left_its_barrier_view_during_a_wait
+-- Fixed (S3): a view's volatile condition was tested again only after the outer query's, whose error then quoted the hidden row.
+CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1);
+    CREATE TABLE payouts (id int PRIMARY KEY, event int, promoter int, account text); INSERT INTO payouts VALUES (1, 1, 1, '100'), (2, 1, 1, '100'), (3, 1, 1, '100');
+    CREATE FUNCTION my_promoter() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+    CREATE VIEW joined WITH (security_barrier) AS SELECT payouts.id, account FROM payouts JOIN events ON events.id = event WHERE promoter = my_promoter();
+    CREATE VIEW open_payouts AS SELECT * FROM payouts WHERE id > 0;
+    CREATE VIEW layered WITH (security_barrier) AS SELECT id, account FROM open_payouts WHERE promoter = my_promoter();
+--> ok
+BEGIN; UPDATE payouts SET promoter = 2, account = 'secret' WHERE id = 1;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT id FROM joined WHERE id = 1 AND account::int > 0 FOR UPDATE;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> id:int4
+BEGIN; UPDATE payouts SET promoter = 2, account = 'secret' WHERE id = 2;
+--> BEGIN
+--> UPDATE 1
+[b] SELECT account::int FROM layered WHERE id = 2 AND account::int > 0 FOR SHARE;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> account:int4
+BEGIN; UPDATE payouts SET promoter = 2, account = 'secret' WHERE id = 3;
+--> BEGIN
+--> UPDATE 1
+[b] DELETE FROM layered WHERE account::int > 0;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> DELETE 0

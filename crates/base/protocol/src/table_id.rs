@@ -55,6 +55,8 @@ impl TableId {
     pub const LOCK_TRACES: TableId = TableId(24);
     /// Keys that new children share with `FOR UPDATE` of their parent. See [`crate::Key::parent_lock`]. Nothing is stored.
     pub const PARENT_LOCKS: TableId = TableId(25);
+    /// Keys that say that an update of a row has relied on having that row to itself. Nothing is stored. From version 11 on.
+    pub const TURNS: TableId = TableId(26);
 
     /// Users' tables and indexes begin here. Below are SQL's own: the catalog, sequences and locks.
     pub const FIRST_FOR_USERS: TableId = TableId(16_384);

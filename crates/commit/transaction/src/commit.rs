@@ -174,6 +174,9 @@ impl Transaction {
         if self.state().changes_anything() {
             self.touch_unwritten_rows().await;
             self.state().forget_locks_of_own_parents();
+            if self.state().relies_on_turns() {
+                self.state().touch_turns(self.database.cluster_version() >= protocol::ClusterVersion::V11);
+            }
         }
         self.check_size()?;
         self.record_outcome();

@@ -298,7 +298,11 @@ impl Transaction {
                 let topology = self.database.assigned_topology().await?;
                 let next = if Some(rest[0]) == gate { &rest[..1] } else { rest };
                 let keys = by_partition(next, &topology).next().expect("some keys are left");
-                match self.request_lock_among(keys, statement, mode, wait).await? {
+                let waited = self.request_lock_among(keys, statement, mode, wait).await;
+                if let Err(Error::LockNotAvailable(_)) = waited {
+                    self.state().note_lock_is_refused();
+                }
+                match waited? {
                     Waited::Granted(_) => rest = &rest[keys.len()..],
                     Waited::Divided => {}
                     Waited::GaveWay(awaited) => return Ok(Some(awaited)),

@@ -15,6 +15,7 @@ mod following;
 pub(crate) mod found_rows;
 pub(crate) mod gaps;
 pub(crate) mod head_start;
+mod held_by_others;
 mod left_behind;
 mod long_holders;
 mod merge;
@@ -53,6 +54,7 @@ use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
 use crate::state::fetched::Fetched;
 use crate::state::gaps::Gaps;
+use crate::state::held_by_others::HeldByOthers;
 use crate::state::left_behind::LeftBehind;
 use crate::state::past::Past;
 use crate::state::precision::Selection;
@@ -163,6 +165,7 @@ pub(crate) struct State {
     fetched: Fetched,
     pub reads: ReadSet,
     searches: Searches,
+    held_by_others: HeldByOthers,
     gaps: Gaps,
     retraction: Option<Box<Retraction>>,
     /// See [`Error::Doomed`].
@@ -312,6 +315,7 @@ impl State {
         self.undo_unseen(Savepoint { writes, reads, locks, ..Savepoint::default() });
         self.fetched.forget();
         self.searches.undo_statement();
+        self.held_by_others.forget_skips();
         self.predictor.undo_statement();
         // The next run may keep to the rows that this one has found.
         if self.statements.found.is_none() && self.statements.first_run.is_none() {
@@ -546,6 +550,7 @@ impl Transaction {
         self.unpark_permit(&mut state);
         state.fetched.forget();
         state.searches.begin_statement();
+        state.held_by_others.forget_skips();
         state.left_behind.begin_statement();
         state.short_read = Some(ShortRead::begin(self.database.now()));
         state.has_outgrown_short_read = false;
@@ -708,6 +713,7 @@ impl Transaction {
         // Writes from before the savepoint have been undone, so the rest must not commit.
         state.is_doomed |= savepoint.writes > state.writes.mark();
         state.unfold_reads_since(savepoint.writes);
+        state.held_by_others.undo_to(savepoint.writes);
         for key in state.writes.undo_to(savepoint.writes) {
             // That the delta was allowed told the client something about the counter.
             state.note(Reading::Columns(Columns::ALL), || Target::Key(key));

@@ -83,6 +83,32 @@ fn a_duplicate_cannot_slip_past_a_unique_index() {
     assert_eq!(outcomes("", ADD_UNIQUE_INDEX, &[MOVE_BEHIND_THE_SCAN]), ["ERROR 23505"]);
 }
 
+/// Each statement waits for a rival while the index is finished, and is then planned again.
+#[test]
+fn a_statement_that_has_waited_reads_no_index_that_was_finished_meanwhile() {
+    const SETUP: &str = "
+        ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql';
+        UPDATE seats SET spare = 0;
+        CREATE OR REPLACE FUNCTION volatile(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN PERFORM FROM halls; RETURN $1; END';
+        CREATE OR REPLACE FUNCTION stable(int) RETURNS bigint STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN (SELECT count(*) FROM seats WHERE code = $1); END'";
+    const REPLACE: &str = "DELETE FROM seats WHERE id = 1; INSERT INTO seats VALUES (0, 41, 1, 1, 0)";
+    let insert = |of| format!("INSERT INTO halls SELECT {of} FROM seats WHERE code = 1 ON CONFLICT DO NOTHING");
+    for (held, statement, answer) in [
+        (REPLACE, "UPDATE seats SET spare = spare + 1 WHERE code = 1".into(), "UPDATE 1"),
+        ("INSERT INTO halls VALUES (101)", insert("volatile(id + 100)"), "INSERT 0 1"),
+        ("INSERT INTO halls VALUES (101)", insert("volatile(id + 100 * stable(code)::int / 2)"), "INSERT 0 1"),
+    ] {
+        let meanwhile = async |[holder, waiter]: &mut [Connection; 2]| {
+            holder.ask(&format!("BEGIN; {held}")).await;
+            let (answered, _) = join(waiter.ask(&statement), holder.ask("SELECT pg_sleep(1); COMMIT")).await;
+            assert_eq!(answered, answer, "{statement}");
+        };
+        let outcomes = race(SETUP, "CREATE INDEX ON seats (code)", meanwhile, async |_| {}, "SELECT 'built'");
+        assert_eq!(Vec::from_iter(outcomes), ["built"]);
+    }
+}
+
 #[test]
 fn an_inverted_index_has_the_terms_of_rows_that_change_or_move_during_its_build() {
     let meanwhile = async |[rival, _]: &mut [Connection; 2]| {

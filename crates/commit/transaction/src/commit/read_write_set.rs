@@ -178,16 +178,7 @@ fn merged_at(mut keys: Vec<(Key, Access)>, pace: &Pace) -> Vec<(Key, Access)> {
 
 impl State {
     /// What each checker must confirm: writes and required reads, and if `validated` every read.
-    pub(crate) fn read_write_sets(
-        &self,
-        topology: &Topology,
-        validated: bool,
-        config: &Config,
-    ) -> BTreeMap<NodeId, ReadWriteSet> {
-        self.read_write_sets_with(&Expected::default(), topology, validated, config, &Pace::default())
-    }
-
-    /// The same, once the transaction has also done what is `expected`.
+    /// With it goes what the transaction is `expected` to do yet.
     pub(crate) fn read_write_sets_with(
         &self,
         expected: &Expected,

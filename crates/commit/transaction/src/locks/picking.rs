@@ -91,6 +91,9 @@ impl Transaction {
         if changed.iter().any(|row| is_too_few || Some(row) < taken.last()) {
             Box::pin(self.look_again_if_stale(mark)).await?;
         }
+        if taken.len() < if is_too_few { rows.len() } else { taken.last().map_or(0, |last| last + 1) } {
+            self.state().note_skip();
+        }
         if self.holds_old_rows() {
             let keys = Vec::from_iter(taken.iter().flat_map(|&row| rows[row].iter().cloned()));
             Box::pin(self.require_unchanged_since_fetch(&keys)).await?;

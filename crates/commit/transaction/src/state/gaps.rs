@@ -8,7 +8,7 @@
 
 use super::buffer::{Read, Target, Write};
 use super::{State, past};
-use crate::{Isolation, Reading, Result, Transaction};
+use crate::{Reading, Result, Transaction};
 use futures_util::future::try_join3;
 use protocol::message::read::Scan;
 use protocol::row::Columns;
@@ -69,7 +69,7 @@ impl Transaction {
     /// For a commit that was refused for a change of `key`. True if it has been cut out of a gap, so that another try may succeed.
     pub async fn tolerate_in_gaps(&self, key: &Key) -> Result<bool> {
         let may_cut = self.state().statements.are_all_confirmed() && self.state().is_in_gap(key);
-        let only_for_writes = self.isolation() != Isolation::Serializable;
+        let only_for_writes = !self.state().validation().covers_reads();
         if !(may_cut && self.pass_in_gaps(key, &BTreeSet::new(), only_for_writes).await?) {
             return Ok(false);
         }

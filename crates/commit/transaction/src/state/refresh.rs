@@ -8,10 +8,11 @@
 use crate::state::State;
 use crate::state::buffer::{Read, Sharing, Target, Write};
 use crate::state::snapshot::Grounds;
-use crate::{Database, Error, Result, Transaction};
+use crate::{Database, Error, Expected, Result, Transaction};
 use cache::Budget;
 use futures_util::future::try_join_all;
-use protocol::message::check::{Counter, Question, RangeRead, ReadWriteSet, Refusal, Reply};
+use governor::Pace;
+use protocol::message::check::{Access, Counter, Question, RangeRead, ReadWriteSet, Refusal, Reply};
 use protocol::message::read::{Answer, Lookup};
 use protocol::row::{self, Cell, Columns};
 use protocol::{Epoch, Key, KeyRange, NodeId, Time, limits};
@@ -110,10 +111,13 @@ impl Transaction {
         except: &Compared,
     ) -> Result<std::result::Result<(), Refusal>> {
         let topology = self.database.assigned_topology().await?;
+        let turns = self.state().turns_not_taken();
         let mut read_write_sets = {
             let state = self.state();
             let of_searches = state.read_sets_of(state.searches.reads(), &topology);
-            let mut own = state.read_write_sets(&topology, true, self.database.config());
+            let keys = turns.iter().map(|(turn, _)| (turn.clone(), Access::reading(Columns::ALL))).collect();
+            let (further, config) = (Expected { keys, ..Expected::default() }, self.database.config());
+            let mut own = state.read_write_sets_with(&further, &topology, true, config, &Pace::default());
             let not_yet_held = state.parent_locks_due_at_commit();
             for read_write_set in own.values_mut().filter(|_| !not_yet_held.is_empty()) {
                 read_write_set.keys.retain(|(key, access)| access.exclusive || !not_yet_held.contains(key));
@@ -125,7 +129,13 @@ impl Transaction {
             read_write_set.counters.retain(|(key, _)| !except.contains_key(key));
             except.keys().for_each(|key| leave_out(key, &mut read_write_set.ranges));
         }
-        Ok(self.database.confirm_read_write_sets(read_write_sets, to).await)
+        let confirmed = self.database.confirm_read_write_sets(read_write_sets, to).await;
+        if let Err(Refusal::Changed(key)) = &confirmed
+            && let Some((_, row)) = turns.into_iter().find(|(turn, _)| turn == key)
+        {
+            return Err(Error::changed(row));
+        }
+        Ok(confirmed)
     }
 
     /// Waits before checkers are asked again, or fails if that is of no use.

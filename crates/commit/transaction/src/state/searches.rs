@@ -76,6 +76,7 @@ impl State {
 
     pub(crate) fn note_search_is_exhausted(&mut self) {
         self.searches.exhausted = self.searches.reads.len();
+        self.rely_on_skips();
     }
 
     /// For a transaction that will show its client nothing more. It keeps what its deltas depend on.

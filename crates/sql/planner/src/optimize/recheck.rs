@@ -78,6 +78,7 @@ struct Block {
     /// The conditions that read nothing but the columns of its `tables`.
     plain_tests: Vec<Step>,
     steps: Vec<Step>,
+    /// They come last in their own query.
     volatile_tests: Vec<Expr>,
     /// The values that no step has needed so far.
     put_off: Vec<(Slot, Expr)>,
@@ -112,8 +113,12 @@ impl Block {
         self.has_doubt = true;
     }
 
-    fn into_steps(mut self) -> Vec<Step> {
+    fn make_volatile_tests(&mut self) {
         std::mem::take(&mut self.volatile_tests).into_iter().for_each(|conjunct| self.test(conjunct));
+    }
+
+    fn into_steps(mut self) -> Vec<Step> {
+        self.make_volatile_tests();
         self.provide(self.put_off.iter().map(|value| value.0).collect());
         self.policies.into_iter().chain(self.plain_tests).chain(self.steps).collect()
     }
@@ -211,7 +216,11 @@ impl<'a> Builder<'a> {
             Node::Limit(limit) if limit.is_barrier() => self.add(&mut inputs[0], block)?,
             _ => return None,
         }
-        self.is_past_subquery |= *is_unmerged;
+        if *is_unmerged {
+            // No step of the outer query may see a row that this one hides.
+            block.make_volatile_tests();
+            self.is_past_subquery = true;
+        }
         Some(())
     }
 

@@ -1,0 +1,138 @@
+=== a_search_that_skipped_a_held_row_fails_after_its_holders_delta
+-- Fixed (S2): each request bumps its customer, and makes a cart unless it can take one. The second skipped the first one's cart, and both committed.
+\except rc-postgresql: there the second update waits for the first
+CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
+    CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL, seen bool); INSERT INTO carts VALUES (1, 1);
+--> ok
+[a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[a] SELECT id FROM carts WHERE customer = 1 LIMIT 1 FOR UPDATE SKIP LOCKED;
+--> ok
+[b] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[b] SELECT id FROM carts WHERE customer = 1 LIMIT 1 FOR UPDATE SKIP LOCKED;
+--> id:int4
+[b] INSERT INTO carts VALUES (2, 1);
+--> INSERT 0 1
+[a] COMMIT;
+--> COMMIT
+[b] COMMIT;
+--> ERROR 40001
+
+=== a_holders_delta_fails_after_a_search_that_skipped_its_row
+-- Fixed (S2): the same, where the second commits first.
+\except rc-postgresql: there the second update waits for the first
+CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
+    CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL, seen bool); INSERT INTO carts VALUES (1, 1);
+--> ok
+[a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[a] SELECT id FROM carts WHERE customer = 1 FOR UPDATE;
+--> ok
+[b] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[b] SELECT id FROM carts WHERE customer = 1 LIMIT 1 FOR UPDATE SKIP LOCKED;
+--> id:int4
+[b] INSERT INTO carts VALUES (2, 1);
+--> INSERT 0 1
+[b] COMMIT;
+--> COMMIT
+[a] COMMIT;
+--> ERROR 40001
+
+=== a_holders_delta_fails_after_an_ordinary_update_whose_search_skipped_its_row
+-- Fixed (S2): the same, where only the holder's update is a delta.
+\except rc-postgresql: there the second update waits for the first
+CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
+    CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL, seen bool); INSERT INTO carts VALUES (1, 1);
+--> ok
+[a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[a] UPDATE carts SET seen = true;
+--> ok
+[b] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1 RETURNING version;
+--> ok
+[b] SELECT id FROM carts WHERE customer = 1 LIMIT 1 FOR UPDATE SKIP LOCKED;
+--> id:int4
+[b] INSERT INTO carts VALUES (2, 1);
+--> INSERT 0 1
+[b] COMMIT;
+--> COMMIT
+[a] COMMIT;
+--> ERROR 40001
+
+=== a_refused_lock_fails_its_transaction_after_its_holders_delta
+-- Fixed (S2): the same, where the second has caught the error of NOWAIT.
+\except rc-postgresql: there the second update waits for the first
+CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
+    CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL, seen bool); INSERT INTO carts VALUES (1, 1);
+--> ok
+[a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[a] SELECT id FROM carts WHERE customer = 1 FOR UPDATE;
+--> ok
+[b] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[b] DO $$ BEGIN PERFORM FROM carts WHERE id = 1 FOR UPDATE NOWAIT; EXCEPTION WHEN lock_not_available THEN END $$;
+--> DO
+[b] INSERT INTO carts VALUES (2, 1);
+--> INSERT 0 1
+[a] COMMIT;
+--> COMMIT
+[b] COMMIT;
+--> ERROR 40001
+
+=== a_holders_delta_fails_after_a_refused_advisory_lock
+-- Fixed (S2): the same, with an advisory lock.
+\except rc-postgresql: there the second update waits for the first
+CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
+    CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL, seen bool); INSERT INTO carts VALUES (1, 1);
+--> ok
+[a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[a] SELECT pg_advisory_xact_lock(1);
+--> ok
+[b] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[b] SELECT pg_try_advisory_xact_lock(1) AS got;
+--> got:bool
+--> f
+[b] INSERT INTO carts VALUES (2, 1);
+--> INSERT 0 1
+[b] COMMIT;
+--> COMMIT
+[a] COMMIT;
+--> ERROR 40001
+
+=== workers_that_count_after_their_searches_pass_each_other
+-- In PostgreSQL too, the second finds no free row.
+\except rc-postgresql: there the second update waits for the first
+CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
+    CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL, seen bool); INSERT INTO carts VALUES (1, 1);
+--> ok
+[a] BEGIN; SELECT id FROM carts WHERE customer = 1 FOR UPDATE; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[b] BEGIN;
+--> BEGIN
+[b] SELECT id FROM carts WHERE customer = 1 LIMIT 1 FOR UPDATE SKIP LOCKED;
+--> id:int4
+[b] UPDATE customers SET version = version + 1 WHERE id = 1; COMMIT;
+--> UPDATE 1
+--> COMMIT
+[a] COMMIT;
+--> COMMIT
+
+=== a_delta_counts_the_booking_that_refused_its_transaction_as_read
+-- Fixed (S2): a guest joined the waiting list for a booking that another transaction cancelled, which found nobody waiting. Both had bumped the room.
+\except rc-postgresql: there the second update waits for the first
+CREATE EXTENSION btree_gist; CREATE TABLE rooms (id int PRIMARY KEY, version int NOT NULL); INSERT INTO rooms VALUES (1, 0); CREATE TABLE waiting (guest text);
+    CREATE TABLE bookings (guest text PRIMARY KEY, room int, nights int4range, EXCLUDE USING gist (room WITH =, nights WITH &&)); INSERT INTO bookings VALUES ('old', 1, '[1,5)');
+--> ok
+BEGIN; UPDATE rooms SET version = version + 1 WHERE id = 1;
+--> ok
+DO $$ BEGIN INSERT INTO bookings VALUES ('new', 1, '[2,4)'); EXCEPTION WHEN exclusion_violation THEN INSERT INTO waiting VALUES ('new'); END $$;
+--> DO
+[b] BEGIN; UPDATE rooms SET version = version + 1 WHERE id = 1; DELETE FROM bookings; SELECT FROM waiting; COMMIT;
+--> ok
+COMMIT;
+--> ERROR 40001
