@@ -13,7 +13,6 @@ Suggested fix: as there. The statement must not be planned with an index that wa
 It showed in 4 of 4 runs. 0.4.1 holds.
 The controls: it holds on PostgreSQL (ON_POSTGRES=1), and with CONTROL=1, where the index is built beforehand.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from rig import *
 

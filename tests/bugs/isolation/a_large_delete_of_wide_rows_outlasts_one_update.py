@@ -13,7 +13,6 @@ Suggested fix: leave the needless columns out of a rechecked row too, and take f
 It showed in 2 of 2 runs. 0.4.1 holds.
 The controls: it holds on PostgreSQL (ON_POSTGRES=1), and with CONTROL=1, where the rival rolls back.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

@@ -16,7 +16,6 @@ Suggested fix: have `had_same_tables_at` compare which indexes are ready in the 
 It showed in 4 of 4 runs. 0.4.1 holds. The default level holds.
 The controls: it holds on PostgreSQL (ON_POSTGRES=1), and with CONTROL=1, where the index is built beforehand.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from rig import *
 

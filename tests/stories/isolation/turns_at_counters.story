@@ -27,7 +27,7 @@ CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO c
 --> ok
 [a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
 --> ok
-[a] SELECT id FROM carts WHERE customer = 1 FOR UPDATE;
+[a] SELECT id FROM carts WHERE id = 1 FOR UPDATE;
 --> ok
 [b] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
 --> ok
@@ -48,7 +48,7 @@ CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO c
 --> ok
 [a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
 --> ok
-[a] UPDATE carts SET seen = true;
+[a] UPDATE carts SET seen = true WHERE id = 1;
 --> ok
 [b] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1 RETURNING version;
 --> ok
@@ -69,7 +69,7 @@ CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO c
 --> ok
 [a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
 --> ok
-[a] SELECT id FROM carts WHERE customer = 1 FOR UPDATE;
+[a] SELECT id FROM carts WHERE id = 1 FOR UPDATE;
 --> ok
 [b] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
 --> ok

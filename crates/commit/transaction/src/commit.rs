@@ -175,7 +175,7 @@ impl Transaction {
             self.touch_unwritten_rows().await;
             self.state().forget_locks_of_own_parents();
             if self.state().relies_on_turns() {
-                self.state().touch_turns(self.database.cluster_version() >= protocol::ClusterVersion::V11);
+                rarely(|| self.touch_turns()).await?;
             }
         }
         self.check_size()?;

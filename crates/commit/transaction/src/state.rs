@@ -315,7 +315,7 @@ impl State {
         self.undo_unseen(Savepoint { writes, reads, locks, ..Savepoint::default() });
         self.fetched.forget();
         self.searches.undo_statement();
-        self.held_by_others.forget_skips();
+        self.held_by_others.undo_statement();
         self.predictor.undo_statement();
         // The next run may keep to the rows that this one has found.
         if self.statements.found.is_none() && self.statements.first_run.is_none() {
@@ -339,6 +339,7 @@ impl State {
     fn undo_unseen(&mut self, start: Savepoint) {
         self.reads.forget_since(start.reads);
         self.writes.undo_to(start.writes);
+        self.held_by_others.undo_to(start.writes);
         self.statements.undo_to(start);
     }
 
@@ -550,7 +551,7 @@ impl Transaction {
         self.unpark_permit(&mut state);
         state.fetched.forget();
         state.searches.begin_statement();
-        state.held_by_others.forget_skips();
+        state.held_by_others.begin_statement();
         state.left_behind.begin_statement();
         state.short_read = Some(ShortRead::begin(self.database.now()));
         state.has_outgrown_short_read = false;

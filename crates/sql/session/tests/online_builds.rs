@@ -37,7 +37,17 @@ fn race(
     later: impl AsyncFn(&mut [Connection; 2]),
     audit: &str,
 ) -> BTreeSet<String> {
-    let mut world = World::new();
+    race_in(World::new(), setup, build, meanwhile, later, audit)
+}
+
+fn race_in(
+    mut world: World,
+    setup: &str,
+    build: &str,
+    meanwhile: impl AsyncFn(&mut [Connection; 2]),
+    later: impl AsyncFn(&mut [Connection; 2]),
+    audit: &str,
+) -> BTreeSet<String> {
     let (mut builder, mut rivals) = (world.connect(), [world.connect(), world.connect()]);
     let (clock, mut outcomes) = (world.cluster.clock(), BTreeSet::new());
     for steps in 0.. {
@@ -86,25 +96,28 @@ fn a_duplicate_cannot_slip_past_a_unique_index() {
 /// Each statement waits for a rival while the index is finished, and is then planned again.
 #[test]
 fn a_statement_that_has_waited_reads_no_index_that_was_finished_meanwhile() {
-    const SETUP: &str = "
+    const DATABASE: &str = "
         ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql';
-        UPDATE seats SET spare = 0;
-        CREATE OR REPLACE FUNCTION volatile(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN PERFORM FROM halls; RETURN $1; END';
-        CREATE OR REPLACE FUNCTION stable(int) RETURNS bigint STABLE LANGUAGE plpgsql
-            AS 'BEGIN RETURN (SELECT count(*) FROM seats WHERE code = $1); END'";
+        CREATE FUNCTION hall_for(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1 + 100; END';
+        CREATE FUNCTION has_code(int) RETURNS bool STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN EXISTS (SELECT FROM seats WHERE code = $1); END'";
     const REPLACE: &str = "DELETE FROM seats WHERE id = 1; INSERT INTO seats VALUES (0, 41, 1, 1, 0)";
-    let insert = |of| format!("INSERT INTO halls SELECT {of} FROM seats WHERE code = 1 ON CONFLICT DO NOTHING");
+    const ADD_HALL: &str = "INSERT INTO halls VALUES (101)";
+    let insert = |of| format!("INSERT INTO halls SELECT hall_for(id) FROM seats WHERE {of} ON CONFLICT DO NOTHING");
     for (held, statement, answer) in [
         (REPLACE, "UPDATE seats SET spare = spare + 1 WHERE code = 1".into(), "UPDATE 1"),
-        ("INSERT INTO halls VALUES (101)", insert("volatile(id + 100)"), "INSERT 0 1"),
-        ("INSERT INTO halls VALUES (101)", insert("volatile(id + 100 * stable(code)::int / 2)"), "INSERT 0 1"),
+        (ADD_HALL, insert("code IN (2, 3, 1)"), "INSERT 0 2"),
+        (ADD_HALL, insert("block = 0 AND id <= 2 AND has_code(id)"), "INSERT 0 1"),
     ] {
         let meanwhile = async |[holder, waiter]: &mut [Connection; 2]| {
             holder.ask(&format!("BEGIN; {held}")).await;
             let (answered, _) = join(waiter.ask(&statement), holder.ask("SELECT pg_sleep(1); COMMIT")).await;
             assert_eq!(answered, answer, "{statement}");
         };
-        let outcomes = race(SETUP, "CREATE INDEX ON seats (code)", meanwhile, async |_| {}, "SELECT 'built'");
+        let mut world = World::new();
+        world.set_up(DATABASE);
+        let (setup, build) = ("UPDATE seats SET spare = 0", "CREATE INDEX ON seats (code)");
+        let outcomes = race_in(world, setup, build, meanwhile, async |_| {}, "SELECT 'built'");
         assert_eq!(Vec::from_iter(outcomes), ["built"]);
     }
 }

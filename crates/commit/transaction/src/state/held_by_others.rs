@@ -9,25 +9,31 @@
 
 use super::State;
 use super::buffer::{Target, Write};
-use crate::{Isolation, Reading};
+use crate::{Error, Isolation, Reading, Result, Transaction};
 use protocol::row::Columns;
-use protocol::{Key, Seldom, TableId};
-use std::collections::BTreeSet;
+use protocol::{ClusterVersion, Key, Seldom, TableId};
 
 #[derive(Default)]
 pub(super) struct HeldByOthers {
     /// The mark of the writes when the running statement last skipped a row.
     skipped_at: usize,
-    /// That up to which it has gone through them since, so that a loop does not do so for each refusal.
+    /// That up to which it has gone through them, so that a loop does not do so for each refusal.
     relied_until: usize,
     /// The rows at which it relies on having had its turn.
-    turns: Seldom<BTreeSet<Key>>,
+    turns: Seldom<Vec<Key>>,
+    turns_before_statement: usize,
 }
 
 impl HeldByOthers {
-    /// For the beginning of each run of a statement.
-    pub fn forget_skips(&mut self) {
+    pub fn begin_statement(&mut self) {
+        (self.skipped_at, self.turns_before_statement) = (0, self.turns.len());
+    }
+
+    pub fn undo_statement(&mut self) {
         (self.skipped_at, self.relied_until) = (0, 0);
+        if self.turns.len() > self.turns_before_statement {
+            self.turns.truncate(self.turns_before_statement);
+        }
     }
 
     /// For a rollback of the writes since `mark`.
@@ -65,20 +71,7 @@ impl State {
                 self.note(Reading::Columns(Columns::ALL), || Target::Key(row.clone()));
             }
             if is_delta || is_users && self.queue_entries.is_lock(&row) {
-                self.held_by_others.turns.insert(row);
-            }
-        }
-    }
-
-    /// Due at the commit. A delta at such a row then counts as its replacement, which no other passes unasked.
-    pub(crate) fn touch_turns(&mut self, has_keys_for_turns: bool) {
-        for row in std::mem::take(&mut *self.held_by_others.turns) {
-            // A rollback to a savepoint may have given the row up.
-            if self.writes.get(&row).is_some() {
-                self.writes.touch(&row);
-                if has_keys_for_turns {
-                    self.writes.touch(&turn_of(&row));
-                }
+                self.held_by_others.turns.push(row);
             }
         }
     }
@@ -91,6 +84,23 @@ impl State {
     pub(super) fn turns_not_taken(&self) -> Vec<(Key, Key)> {
         let rows = if self.queue_entries.has_locks() { self.writes.unlocked_deltas() } else { Vec::new() };
         rows.into_iter().map(|row| (turn_of(&row), row)).collect()
+    }
+}
+
+impl Transaction {
+    /// Due at the commit. It replaces the rows to which it has added, since another's delta would pass a delta unasked.
+    pub(crate) async fn touch_turns(&self) -> Result<()> {
+        let mut rows = std::mem::take(&mut *self.state().held_by_others.turns);
+        // A rollback to a savepoint may have given one up.
+        rows.retain(|row| self.state().writes.get(row).is_some());
+        if self.database.cluster_version() >= ClusterVersion::V11 {
+            rows.iter().for_each(|row| self.touch(&turn_of(row)));
+        }
+        rows.retain(|row| matches!(self.state().writes.get(row), Some(Write::Add { .. })));
+        for (key, row) in rows.iter().zip(self.get(&rows, Columns::ALL).await?) {
+            self.put(key.clone(), row.ok_or_else(|| Error::Conflict(key.clone()))?)?;
+        }
+        Ok(())
     }
 }
 

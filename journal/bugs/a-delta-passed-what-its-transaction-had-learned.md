@@ -1,0 +1,42 @@
+# A delta passed another although its transaction had learned of that one
+
+Found by two testers of 0.5.0, models. 0.4.1 has both forms. We found the further ones by listing what a transaction can learn without a tracked read.
+
+## How it showed
+
+Two transactions each bumped one counter, in order to take turns, and both committed (S2).
+
+| one of them had | and the other had |
+|---|---|
+| Caught 23P01, and joined a waiting list | Cancelled the booking, and found nobody waiting |
+| Skipped a locked cart, found no other, and made a second | Locked that cart |
+| Caught the error of `NOWAIT`, or failed to get an advisory lock | Held that lock |
+
+## Cause
+
+A commit that is refused at a gap of an exclusion constraint judges the entry itself. It counted undone bookings only at `SERIALIZABLE`, and not where reads are validated for a delta's sake.
+And another's lock is in no read set. A search's candidates may change freely, even one that it has skipped.
+
+## Fix
+
+The gap now asks the commit's own rule, `Validation`, whether reads count.
+
+For locks, `state/held_by_others.rs` has the rule. Either transaction may commit first, and the holder cannot know that it was skipped. So whoever finds a row locked counts its counters as read, and its commit touches a further key for each.
+A holder with a delta looks at that key when its snapshot moves past that commit, in the round trip that it makes anyway.
+To force that move, the searcher commits its counter's whole row. We first only locked its delta, but checkers remember that as any other delta. The stories had passed for another reason, since their holder scanned the carts.
+
+| other options, none built | why not |
+|---|---|
+| Lock the counters before any such search | The holder may have used a plain `FOR UPDATE`, and so hold no counter. Its commit would wait for the searcher, and then pass |
+| Lock the counters before any lock at all | Ends deltas for most transactions that update a counter first |
+| Have the searcher wait for the holder, or fail while the row is held | The holder may have nothing to do with the counter. An idle worker would fail whenever any job was running |
+| Count every skip, even if the search then finds enough | Workers that bump one counter before they take a job would all conflict. `SKIP LOCKED` promises no particular row |
+
+## Cost and what is left
+
+A transaction that updates a counter and then finds a row locked gets 40001 if another transaction changes that counter meanwhile. One with locks and a delta gets it if such a transaction commits first.
+That is needless if it had taken its locks before its delta. Until the cluster has version 11, only the first of the two rules is in force.
+
+## Tests
+
+`tests/stories/isolation/turns_at_counters.story`, and three mutants.
