@@ -101,15 +101,21 @@ fn a_statement_that_has_waited_reads_no_index_that_was_finished_meanwhile() {
         CREATE FUNCTION hall_for(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1 + 100; END';
         CREATE FUNCTION has_code(int) RETURNS bool STABLE LANGUAGE plpgsql
             AS 'BEGIN RETURN EXISTS (SELECT FROM seats WHERE code = $1); END'";
-    const REPLACE: &str = "DELETE FROM seats WHERE id = 1; INSERT INTO seats VALUES (0, 41, 1, 1, 0)";
-    const ADD_HALL: &str = "INSERT INTO halls VALUES (101)";
+    const REPLACE: &str = "DELETE FROM seats WHERE id = 2; INSERT INTO seats VALUES (0, 41, 2, 1, 0)";
+    const ADD_HALL: &str = "INSERT INTO halls VALUES (102)";
     let insert = |of| format!("INSERT INTO halls SELECT hall_for(id) FROM seats WHERE {of} ON CONFLICT DO NOTHING");
     for (held, statement, answer) in [
-        (REPLACE, "UPDATE seats SET spare = spare + 1 WHERE code = 1".into(), "UPDATE 1"),
-        (ADD_HALL, insert("code IN (2, 3, 1)"), "INSERT 0 2"),
+        (REPLACE, "UPDATE seats SET spare = spare + 1 WHERE code IN (2, 3)".into(), "UPDATE 1"),
+        (ADD_HALL, insert("code IN (2, 3, 4)"), "INSERT 0 2"),
         (ADD_HALL, insert("block = 0 AND id <= 2 AND has_code(id)"), "INSERT 0 1"),
     ] {
+        let races = Cell::new(0);
         let meanwhile = async |[holder, waiter]: &mut [Connection; 2]| {
+            // Any earlier, the statement would wait for the table, and take its snapshot only then.
+            if holder.ask("SELECT count(*) FROM pg_index WHERE NOT indisvalid").await == "0" {
+                return;
+            }
+            races.update(|it| it + 1);
             holder.ask(&format!("BEGIN; {held}")).await;
             let (answered, _) = join(waiter.ask(&statement), holder.ask("SELECT pg_sleep(1); COMMIT")).await;
             assert_eq!(answered, answer, "{statement}");
@@ -119,6 +125,7 @@ fn a_statement_that_has_waited_reads_no_index_that_was_finished_meanwhile() {
         let (setup, build) = ("UPDATE seats SET spare = 0", "CREATE INDEX ON seats (code)");
         let outcomes = race_in(world, setup, build, meanwhile, async |_| {}, "SELECT 'built'");
         assert_eq!(Vec::from_iter(outcomes), ["built"]);
+        assert!(races.get() > 0, "{statement} never met the build");
     }
 }
 
