@@ -63,9 +63,12 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A busy checker skipped its report, and passed for dead](a-busy-checker-skipped-its-report.md)
 - [A busy checker's report showed no movement, and it passed for dead](a-busy-checkers-report-showed-no-movement.md)
 - [A CALL computed its arguments after each commit](a-call-computed-its-arguments-after-each-commit.md)
+- [A cancel between two tries became 40001](a-cancel-between-two-tries-became-40001.md)
 - [A cancelled advisory lock stayed taken](a-cancelled-advisory-lock-stayed-taken.md)
+- [A cancelled member of a group was answered before its locks were free](a-cancelled-member-kept-its-locks.md)
 - [A cascade crossed a publication's filter](a-cascade-crossed-a-publications-filter.md)
 - [A cascade had a queue for each table](a-cascade-had-a-queue-for-each-table.md)
+- [A cascade passed a table whose triggers were disabled](a-cascade-passed-disabled-triggers.md)
 - [A cascade ran a stranger's imported trigger as the superuser](a-cascade-gave-an-imported-trigger-more-rights.md)
 - [A cascade skipped the triggers of a generated column](a-cascade-skipped-the-triggers-of-a-generated-column.md)
 - [A cast did not bound a delta](a-cast-did-not-bound-a-delta.md)
@@ -104,6 +107,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A comment on a view failed its readers](a-comment-on-a-view-fails-its-readers.md)
 - [A commit on barely later images of the journals was dropped in silence](barely-later-journals-were-dropped-in-silence.md)
 - [A commit waited for a snapshot that was lost](a-commit-waited-for-a-lost-snapshot.md)
+- [A condition split a group of equal values](a-condition-split-a-group-of-equal-values.md)
 - [A copied zero byte was an empty string](a-copied-zero-byte-was-an-empty-string.md)
 - [A COPY failed for a row that its trigger waited for](a-copy-failed-for-a-row-that-its-trigger-waited-for.md)
 - [A COPY fails after a change of a partition](a-copy-fails-after-a-partitions-change.md)
@@ -199,8 +203,10 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A finished restore stayed marked as unfinished](a-finished-restore-stayed-marked.md)
 - [A folder's marker counted as a file (L26)](a-folders-marker-counted-as-a-file.md)
 - [A foreign key read a partition's wrong columns](a-foreign-key-read-a-partitions-wrong-columns.md)
+- [A foreign key that was added after DISABLE TRIGGER ALL was off](a-later-foreign-key-was-off.md)
 - [A foreign key's action ran as a statement on each partition](an-action-ran-as-a-statement-on-each-partition.md)
 - [A foreign key's action ran as whoever changed the parent](a-cascade-ran-as-the-parents-writer.md)
+- [A foreseen lock made others skip a free row](a-foreseen-lock-was-a-real-one.md)
 - [A forgotten move was guessed at](a-forgotten-move-was-guessed-at.md)
 - [A former owner kept her rights on columns](a-former-owner-kept-rights-on-columns.md)
 - [A former owner kept what it had granted to itself](a-former-owner-kept-its-grants.md)
@@ -219,10 +225,12 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A gateway that reached no storage was ready](a-gateway-without-storage-was-ready.md)
 - [A gateway whose clock had stood still gave a number twice](a-stopped-clock-repeated-a-number.md)
 - [A grant on a sequence opened a table](a-grant-on-a-sequence-opened-a-table.md)
+- [A group took in a transaction that could not be run again](a-group-took-in-what-could-not-be-run-again.md)
 - [A growing backup was called incomplete](a-growing-backup-was-called-incomplete.md)
 - [A half-made slot refused its retry](a-half-made-slot-refused-its-retry.md)
 - [A half-taken advisory lock made a deadlock](a-half-taken-advisory-lock-makes-a-deadlock.md)
 - [A handler caught the cast of its function's result](a-handler-caught-the-cast-of-its-result.md)
+- [A handler caught the conversion of a returned constant](a-handler-caught-a-returned-constant.md)
 - [A handler locked its table again for ever](a-handler-relocked-its-table-for-ever.md)
 - [A hedge for a snapshot stayed on a machine that was out of reach](a-hedge-stays-on-a-silent-machine.md)
 - [A held cursor kept its catalog](a-held-cursor-kept-its-catalog.md)
@@ -242,6 +250,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A large delete stopped every stream for good](old-rows-stopped-a-stream.md)
 - [A large DELETE was refused by full disks](a-large-delete-was-refused-by-full-disks.md)
 - [A large insert met its memory limit sooner](a-large-insert-met-its-memory-limit-sooner.md)
+- [A large load was checked against keys that were off](a-load-ignored-that-keys-were-off.md)
 - [A large write came as its net effect](a-large-write-came-as-its-net-effect.md)
 - [A large write failed for the memory of its locks](a-write-fails-for-its-locks.md)
 - [A late error waited for its locks to be freed](an-error-waited-for-its-locks-to-be-freed.md)
@@ -319,6 +328,8 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A machine that was put back with its memory lost commits](a-machine-is-put-back-with-its-memory.md)
 - [A manifest's lost end passed for a torn one](a-manifests-lost-end-passed-for-a-torn-one.md)
 - [A materialized view that was never filled was copied as an empty table](an-unfilled-view-was-copied-as-empty.md)
+- [A member of a group forgot what its earlier search had found](a-follower-forgot-its-earlier-search.md)
+- [A member of a group saw a state that the database never had](a-follower-saw-a-state-that-never-was.md)
 - [A MERGE acted on rows that had no action](a-merge-acted-on-rows-that-had-no-action.md)
 - [A MERGE skipped a partition's BEFORE trigger](a-merge-skipped-a-partitions-before-trigger.md)
 - [A MERGE skipped a row whose volatile condition held](a-merge-skipped-a-row-whose-volatile-condition-held.md)
@@ -375,9 +386,11 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A password of rare characters let nobody in](a-rare-password-let-nobody-in.md)
 - [A pattern that ignores case folded its letters](a-caseless-pattern-folded-its-letters.md)
 - [A peer vouched from its block cache](a-peer-vouched-from-its-block-cache.md)
+- [A pipeline drew numbers for statements that had not begun](a-pipeline-drew-for-statements-that-had-not-begun.md)
 - [A pipeline was held to answers that nobody had seen](a-pipeline-kept-answers-that-nobody-had-seen.md)
 - [A planned restart ended snapshots](a-planned-restart-ended-snapshots.md)
 - [A policy's subquery counted as a join](a-policys-subquery-counted-as-a-join.md)
+- [A poller skipped a commit that had outlived its session or its gateway](a-poller-skipped-a-commit-that-had-lost-its-session.md)
 - [A portal followed a later role](a-portal-followed-a-later-role.md)
 - [A portal followed a later search path](a-portal-followed-a-later-search-path.md)
 - [A portal saw what was written after its Bind](a-portal-saw-later-writes.md)
@@ -465,6 +478,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A right that had been taken away went on working](a-lost-right-went-on-working.md)
 - [A role with no grant made the catalog unreadable](an-unreadable-catalog.md)
 - [A role's turn made a deadlock that nothing noticed](a-roles-turn-made-a-deadlock.md)
+- [A rollback to a savepoint hid a draw from `pg_locks`](a-rollback-to-a-savepoint-hid-a-draw.md)
 - [A rolling restart took every row lock away](a-restart-took-row-locks-away.md)
 - [A rollup held all its rows](a-rollup-held-all-its-rows.md)
 - [A rollup made an outer column NULL](a-rollup-made-an-outer-column-null.md)
@@ -614,6 +628,8 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A unique text query admitted an equal one](a-unique-text-query-admitted-an-equal-one.md)
 - [A user's collation or an extension's type blocked a table's restore](a-users-collation-blocked-a-tables-restore.md)
 - [A user's function stood in for `nextval` or an advisory lock](a-function-that-stood-in-for-nextval.md)
+- [A validated check missed a writer that had its old function](a-validated-check-missed-an-old-function.md)
+- [A validation missed an orphan that was loaded with keys off](a-validation-missed-a-loaded-orphan.md)
 - [A variable that is declared like a composite column had no fields](a-variable-like-a-composite-column-had-no-fields.md)
 - [A variable took the wrong part of a row](a-variable-took-the-wrong-part-of-a-row.md)
 - [A view hid its use of a call's column](a-view-hid-its-use-of-a-calls-column.md)
@@ -755,13 +771,19 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [An index had an invented operator class](an-index-had-an-invented-operator-class.md)
 - [An index kept its old entries when its meaning changed](an-index-whose-meaning-changed.md)
 - [An index kept the time at which it was made](an-index-kept-the-time-at-which-it-was-made.md)
+- [An index missed a concurrent change of what its function used](an-index-missed-what-its-body-named.md)
+- [An index on a safe cast missed a new label](an-index-on-a-safe-cast-missed-a-label.md)
+- [An index printed values in another style than its reader](an-index-printed-in-another-style.md)
 - [An index was read in the wrong time zone](an-index-was-read-in-the-wrong-time-zone.md)
 - [An index was replaced without the right to create one](an-index-was-replaced-without-the-right.md)
+- [An inlined function found names in a schema that its caller may not use](an-inlined-function-used-a-closed-schema.md)
 - [An inlined function tested an old value](an-inlined-function-tested-an-old-value.md)
+- [An inlined function used its caller's search path](an-inlined-function-used-its-callers-path.md)
 - [An INSERT that had waited copied newer rows](an-insert-that-waited-copied-newer-rows.md)
 - [An interrupted upgrade left a check unvalidated in silence](an-interrupted-upgrade-left-a-check-unvalidated.md)
 - [An old index kept its table from new partitions](an-old-index-kept-its-table-from-new-partitions.md)
 - [An old index kept its wrong reading, and passed it on](an-old-index-kept-its-wrong-reading.md)
+- [An old orphan kept every partition from going](an-old-orphan-kept-every-partition.md)
 - [An old orphan stopped a detach](an-old-orphan-stopped-a-detach.md)
 - [An old primary met the seal only with its next segment](an-old-primary-met-the-seal-late.md)
 - [An old primary that had lost its slot was never sealed](an-old-primary-without-its-slot-was-never-sealed.md)
@@ -774,6 +796,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [An online build could not see temporary objects](a-build-could-not-see-temporary-objects.md)
 - [An OR applied one alternative's limit to all](an-or-applied-one-alternatives-limit-to-all.md)
 - [An OR over wide rows lost some, and doubled others](an-or-forgot-the-keys-that-were-put-off.md)
+- [An orphan that its transaction had written was not checked again](an-own-orphan-was-not-checked-again.md)
 - [An outage of the store lost its times](an-outage-of-the-store-lost-its-times.md)
 - [An outer column had to be grouped](an-outer-column-had-to-be-grouped.md)
 - [An override left replicas with two histories](an-override-leaves-two-histories.md)
@@ -798,6 +821,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [An upsert missed the rows of its own statement](an-upsert-missed-its-own-statement.md)
 - [An upsert skipped the triggers of generated columns](an-upsert-skipped-the-triggers-of-generated-columns.md)
 - [An upsert went by an unfinished constraint](an-upsert-went-by-an-unfinished-constraint.md)
+- [Another session's temporary sequence could be moved by its oid](another-sessions-temporary-sequence-could-be-moved.md)
 - [Any change of schema let a waiting statement take new rows](any-change-of-schema-let-new-rows-in.md)
 - [Any recent moment could be imported as a snapshot](a-snapshot-that-nobody-exported.md)
 - [Any role could make itself a superuser](the-founder-owned-what-nobody-listed.md)
@@ -829,6 +853,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [DROP … CASCADE took a domain's columns, or left a foreign key without its index](a-cascade-that-took-too-much.md)
 - [Dropped roles and rights left rows](dropped-roles-and-rights-left-rows.md)
 - [Each database's catalog listed the whole cluster](each-databases-catalog-listed-the-whole-cluster.md)
+- [Each look at the sessions copied every lock of a large `DELETE`](a-look-at-sessions-copied-every-lock.md)
 - [Each lookup of a read had two seconds](each-lookup-had-two-seconds.md)
 - [Each statement of a function had two seconds](each-statement-of-a-function-had-two-seconds.md)
 - [Each wipe sorted all the others](each-wipe-sorted-all-the-others.md)
@@ -839,6 +864,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [Every key was compared with every guarded table](every-key-was-compared-with-every-guarded-table.md)
 - [Every replica sent each long row](every-replica-sent-each-long-row.md)
 - [FOR UPDATE of a join with an alias locked nothing](a-join-with-an-alias-is-not-locked.md)
+- [Foreign keys could be switched without a superuser](keys-were-switched-without-a-superuser.md)
 - [Four gaps of over a second on busy machines](gaps-on-busy-machines.md)
 - [Frequent elections put off every repair](elections-put-off-every-repair.md)
 - [Grants had no weight](grants-had-no-weight.md)
@@ -880,6 +906,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [Names in stored SQL came to mean something else](names-in-stored-sql-were-looked-up-again.md)
 - [Narrow rows were too many for a load](narrow-rows-were-too-many-for-a-load.md)
 - [nextval failed in a stall that its block would have outlasted](nextval-failed-in-a-stall.md)
+- [No bug: a concurrent build beside a commit in doubt](a-concurrent-build-and-a-commit-in-doubt.md)
 - [No test made an index's filling meet a second writer](no-test-forced-a-filling-to-lose-twice.md)
 - [Nothing warned of an expiring certificate (L25)](nothing-warned-of-an-expiring-certificate.md)
 - [Notifications of one epoch came in any order](notifications-of-one-epoch-came-in-any-order.md)
@@ -896,6 +923,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [One role used up a thread's SQLSTATEs](the-sqlstates-ran-out.md)
 - [One role used up the oids for ever](the-oids-ran-out.md)
 - [One role's crowd failed other roles' small statements](a-crowd-failed-other-roles-statements.md)
+- [One tenant's call locked a row of another tenant](one-tenants-call-locked-anothers-row.md)
 - [One value aborted a gateway, and stopped replication for good](a-vector-with-a-null.md)
 - [Only 64 transactions of a thread kept their snapshots](only-64-transactions-kept-their-snapshots.md)
 - [Opening a store deleted the files that its manifest did not list](opening-a-store-deleted-unlisted-files.md)
@@ -993,6 +1021,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [The simulated disk waited for its own lock](the-simulated-disk-waited-for-its-own-lock.md)
 - [The simulator left a scan no room to finish](the-simulator-left-a-scan-no-room.md)
 - [The source took writes after the cut-over](the-source-took-writes-after-the-cut-over.md)
+- [The switch to READ COMMITTED missed a new table](the-switch-to-read-committed-missed-a-new-table.md)
 - [The switches kept breaking a long answer off](the-switches-kept-breaking-a-long-answer-off.md)
 - [The time of a refusal told a revoked value](the-time-of-a-refusal-told-a-revoked-value.md)
 - [The type json rejected values that it need not read](json-rejected-what-it-need-not-read.md)
@@ -1007,6 +1036,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [Truncations in a row were sent as one](truncations-in-a-row-were-sent-as-one.md)
 - [Two alerts about disks could not fire](alerts-about-disks-cannot-fire.md)
 - [Two backups share a slot](two-backups-share-a-slot.md)
+- [Two changes altered an index between them](two-changes-altered-an-index-between-them.md)
 - [Two empty voters waited for each other](two-empty-voters-wait-for-each-other.md)
 - [Two exports mixed their snapshots](two-exports-mixed-their-snapshots.md)
 - [Two kinds of statement did not wait for a key](keys-are-not-waited-for.md)

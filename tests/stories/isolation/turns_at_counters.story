@@ -1,6 +1,7 @@
 === a_search_that_skipped_a_held_row_fails_after_its_holders_delta
 -- Fixed (S2): each request bumps its customer, and makes a cart unless it can take one. The second skipped the first one's cart, and both committed.
 \except rc-postgresql: there the second update waits for the first
+\except postgres: the same
 CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
     CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL, seen bool); INSERT INTO carts VALUES (1, 1);
 --> ok
@@ -22,6 +23,7 @@ CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO c
 === a_holders_delta_fails_after_a_search_that_skipped_its_row
 -- Fixed (S2): the same, where the second commits first.
 \except rc-postgresql: there the second update waits for the first
+\except postgres: the same
 CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
     CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL, seen bool); INSERT INTO carts VALUES (1, 1);
 --> ok
@@ -43,6 +45,7 @@ CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO c
 === a_holders_delta_fails_after_an_ordinary_update_whose_search_skipped_its_row
 -- Fixed (S2): the same, where only the holder's update is a delta.
 \except rc-postgresql: there the second update waits for the first
+\except postgres: the same
 CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
     CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL, seen bool); INSERT INTO carts VALUES (1, 1);
 --> ok
@@ -64,6 +67,7 @@ CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO c
 === a_refused_lock_fails_its_transaction_after_its_holders_delta
 -- Fixed (S2): the same, where the second has caught the error of NOWAIT.
 \except rc-postgresql: there the second update waits for the first
+\except postgres: the same
 CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
     CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL, seen bool); INSERT INTO carts VALUES (1, 1);
 --> ok
@@ -85,6 +89,7 @@ CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO c
 === a_holders_delta_fails_after_a_refused_advisory_lock
 -- Fixed (S2): the same, with an advisory lock.
 \except rc-postgresql: there the second update waits for the first
+\except postgres: the same
 CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
     CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL, seen bool); INSERT INTO carts VALUES (1, 1);
 --> ok
@@ -107,6 +112,7 @@ CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO c
 === workers_that_count_after_their_searches_pass_each_other
 -- In PostgreSQL too, the second finds no free row.
 \except rc-postgresql: there the second update waits for the first
+\except postgres: the same
 CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
     CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL, seen bool); INSERT INTO carts VALUES (1, 1);
 --> ok
@@ -125,6 +131,7 @@ CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO c
 === a_delta_counts_the_booking_that_refused_its_transaction_as_read
 -- Fixed (S2): a guest joined the waiting list for a booking that another transaction cancelled, which found nobody waiting. Both had bumped the room.
 \except rc-postgresql: there the second update waits for the first
+\except postgres: the same
 CREATE EXTENSION btree_gist; CREATE TABLE rooms (id int PRIMARY KEY, version int NOT NULL); INSERT INTO rooms VALUES (1, 0); CREATE TABLE waiting (guest text);
     CREATE TABLE bookings (guest text PRIMARY KEY, room int, nights int4range, EXCLUDE USING gist (room WITH =, nights WITH &&)); INSERT INTO bookings VALUES ('old', 1, '[1,5)');
 --> ok

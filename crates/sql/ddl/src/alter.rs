@@ -9,9 +9,9 @@ use std::rc::Rc;
 use catalog::{Check, Column, Generated, IndexKind, Table, Validity};
 use context::failure::Outcome;
 use parser::{Name, ast, refuse, required, syntax_error, unpack, unsupported};
-use planner::expression::Expr;
+use planner::expression::{Expr, Op};
 use planner::plan::Layout;
-use types::{Error, Result, Value, code};
+use types::{Category, Error, Result, Type, Value, code};
 
 use super::Editor;
 use super::constraint::{add_check, check_key_types};
@@ -35,6 +35,24 @@ struct Alteration {
 impl Alteration {
     fn retyped(&self) -> impl Iterator<Item = usize> {
         self.values.keys().copied().filter(|&place| place < self.old.width())
+    }
+
+    /// It rewrites in some cases where we need not, and the other way round. If in doubt, this says no.
+    fn renews_rows_in_postgresql(&self, new: &Table) -> bool {
+        const STORED_ALIKE: [[Type; 2]; 4] = [
+            [Type::TIMESTAMP, Type::TIMESTAMPTZ],
+            [Type::INT4, Type::OID],
+            [Type::INET, Type::CIDR],
+            [Type::BIT, Type::VARBIT],
+        ];
+        let is_converted = |place: usize| {
+            let types = [self.old.table.columns[place].ty, new.columns[place].ty];
+            let are_alike = types[0] == types[1]
+                || types.iter().all(|ty| ty.category() == Category::String)
+                || STORED_ALIKE.iter().any(|alike| types.iter().all(|ty| alike.contains(ty)));
+            !are_alike || self.values[&place].any(&mut |part| matches!(part.op, Op::Call(_) | Op::Case))
+        };
+        self.recomputed.iter().any(|&place| place >= self.old.width()) || self.retyped().any(is_converted)
     }
 }
 
@@ -160,6 +178,9 @@ impl Editor<'_> {
         }
         self.review_foreign_keys(&alteration)?;
         let needs_rewrite = self.needs_rewrite(&alteration)?;
+        if alteration.renews_rows_in_postgresql(self.catalog.table(oid)) {
+            self.context.state.borrow_mut().staged.renewed_tables.insert(oid);
+        }
         self.old_rows_values.insert(oid, alteration.values);
         if !needs_rewrite {
             return Ok(());
@@ -194,6 +215,7 @@ impl Editor<'_> {
                 };
                 if retyped.iter().any(joins) {
                     check_key_types(child, key, self.catalog.table(key.parent))?;
+                    self.key_switches.remade_keys.insert(key.oid);
                 }
                 // A validation that is under way has passed some rows by their old values.
                 if key.validity != Validity::NotValid && alteration.recomputed.iter().any(joins) {
@@ -270,7 +292,12 @@ impl Editor<'_> {
                 {
                     return Err(super::task::unfinished(&command.name));
                 }
-                if table.checks.iter().any(|check| check.oid == constraint && check.validated) {
+                if table.checks.iter().any(|check| check.oid == constraint && check.validated)
+                    || table
+                        .foreign_keys
+                        .iter()
+                        .any(|key| key.oid == constraint && key.validity == Validity::Valid)
+                {
                     return Ok(());
                 }
                 if !self.online {
@@ -438,7 +465,7 @@ impl Editor<'_> {
     }
 
     /// Fails if an index of the column at `place` could not have been made for the type `ty`. Its dump would not restore.
-    fn check_operator_classes(&self, table: &Table, place: usize, ty: types::Type) -> Result<()> {
+    fn check_operator_classes(&self, table: &Table, place: usize, ty: Type) -> Result<()> {
         for index in &table.indexes {
             for key in index.keys.iter().filter(|key| key.source == catalog::KeySource::Column(place)) {
                 let class = |ty| self.catalog.operator_class(index.method, ty, key.operator_class.as_deref());
