@@ -155,6 +155,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A deferred unique key kept its table busy](a-deferred-unique-key-kept-its-table-busy.md)
 - [A DELETE through a view checked no right on its table](a-delete-through-a-view-checked-no-right-on-its-table.md)
 - [A deleted row stayed in an index after a change of a type](a-deleted-row-stayed-in-an-index-after-a-change-of-a-type.md)
+- [A delta passed another although its transaction had learned of that one](a-delta-passed-what-its-transaction-had-learned.md)
 - [A delta waited at its commit without limit](a-commit-waits-without-limit.md)
 - [A delta was applied twice](a-delta-was-applied-twice.md)
 - [A demote reported a switch that had been undone](a-demote-reported-an-undone-switch.md)
@@ -173,6 +174,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A domain's old values were tested again](a-domains-old-values-were-tested-again.md)
 - [A domain's unsupported check stopped every cut-over](a-domains-unsupported-check-stopped-every-cut-over.md)
 - [A dozing subscriber never reopens its stream](a-dozing-subscriber-never-reopens-its-stream.md)
+- [A draw from a sequence made a statement's old rows pass for new](a-draw-made-old-rows-pass-for-new.md)
 - [A drill passed for a promotion](a-drill-passed-for-a-promotion.md)
 - [A driver's query for types read the catalog for each table](a-drivers-query-for-types-read-the-catalog-for-each-table.md)
 - [A drop of an unread view met a change below it](a-drop-of-an-unread-view-meets-a-change-below.md)
@@ -247,6 +249,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A journal filled its lost positions again, and nobody noticed](a-journal-filled-its-lost-positions-again.md)
 - [A key that was declared twice was made twice](a-key-that-was-declared-twice-was-made-twice.md)
 - [A lagging router hid a refilled journal](a-lagging-router-hid-a-refilled-journal.md)
+- [A large `DELETE` took a rival's NULL for no change](a-large-delete-took-null-for-no-change.md)
 - [A large delete stopped every stream for good](old-rows-stopped-a-stream.md)
 - [A large DELETE was refused by full disks](a-large-delete-was-refused-by-full-disks.md)
 - [A large insert met its memory limit sooner](a-large-insert-met-its-memory-limit-sooner.md)
@@ -423,6 +426,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A reader of a busy table starved](a-reader-of-a-busy-table-starved.md)
 - [A reader saw a commit that old images then dropped](a-reader-saw-a-commit-that-images-dropped.md)
 - [A real parameter was not read as C reads it](a-real-parameter-was-not-read-as-c-reads-it.md)
+- [A recheck tested a barrier view's volatile condition last](a-recheck-tested-a-barriers-volatile-condition-last.md)
 - [A reduction copied a long row for each of its parts](a-reduction-copied-a-long-row.md)
 - [A refilled journal went unnoticed once all routers had restarted](a-refilled-journal-outlasted-its-witnesses.md)
 - [A refresh compared only sixteen rows](a-refresh-compared-only-sixteen-rows.md)
@@ -566,6 +570,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A statement of several rows stalled beside clients that locked them one by one](a-statement-kept-giving-way.md)
 - [A statement started afresh without end](a-statement-started-afresh-without-end.md)
 - [A statement that had committed was reported as failed](an-error-after-the-commit.md)
+- [A statement that had waited read an index at a snapshot from before its filling](a-statement-read-an-index-at-a-snapshot-before-its-filling.md)
 - [A statement that had waited saw its rival's other rows](a-waiting-statement-saw-its-rivals-other-rows.md)
 - [A statement that had waited took rows that came later](a-second-run-finds-other-rows.md)
 - [A statement that was run again whole took new rows](a-second-run-met-new-rows.md)

@@ -103,7 +103,8 @@ fn a_statement_that_has_waited_reads_no_index_that_was_finished_meanwhile() {
             AS 'BEGIN RETURN EXISTS (SELECT FROM seats WHERE code = $1); END'";
     const REPLACE: &str = "DELETE FROM seats WHERE id = 2; INSERT INTO seats VALUES (0, 41, 2, 1, 0)";
     const ADD_HALL: &str = "INSERT INTO halls VALUES (102)";
-    let insert = |of| format!("INSERT INTO halls SELECT hall_for(id) FROM seats WHERE {of} ON CONFLICT DO NOTHING");
+    let insert =
+        |of| format!("INSERT INTO halls SELECT hall_for(id) FROM seats WHERE {of} ON CONFLICT DO NOTHING");
     for (held, statement, answer) in [
         (REPLACE, "UPDATE seats SET spare = spare + 1 WHERE code IN (2, 3)".into(), "UPDATE 1"),
         (ADD_HALL, insert("code IN (2, 3, 4)"), "INSERT 0 2"),

@@ -77,7 +77,14 @@ impl Execution<'_> {
         let is_needless =
             |slot: Slot| layout.slots(write.first).contains(&slot) && !is_needed(slot - write.first);
         let places = (0..slots.len()).filter(|place| is_plain && is_needless(slots[*place])).collect();
-        Omitted { write, slots, places, first_row: rows.len(), widest_bytes: 0, room_bytes: rows.bytes() / SHARE_OF_REREAD_ROWS }
+        Omitted {
+            write,
+            slots,
+            places,
+            first_row: rows.len(),
+            widest_bytes: 0,
+            room_bytes: rows.bytes() / SHARE_OF_REREAD_ROWS,
+        }
     }
 
     /// For each of the `rows`, which come with their places and were read at `found_at`: all of it, unless it is whole.

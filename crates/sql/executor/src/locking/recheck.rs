@@ -318,14 +318,19 @@ impl Execution<'_> {
     }
 
     /// For `ledgerline.verify_rechecks`: each of the `rows` that a write is about to replace is the one at its key.
-    pub(crate) async fn verify_old_rows(&self, target: &Target<'_>, rows: Vec<(Key, &[Value])>) -> Outcome<()> {
+    pub(crate) async fn verify_old_rows(
+        &self,
+        target: &Target<'_>,
+        rows: Vec<(Key, &[Value])>,
+    ) -> Outcome<()> {
         let ((layout, first), omitted) = (target.tables[0], target.omitted.map_or(&[][..], |it| &it.places));
         let is_kept = |slot| omitted.iter().all(|&place| target.input.live[place] != slot);
         let (keys, rows): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
         let stored = self.transaction.get_as_of(self.past.as_ref(), &keys, &[], Reading::Untracked).await?;
         for ((key, row), stored) in governor::paced(&keys).zip(rows).zip(&stored) {
             let columns = self.columns_of(layout, first, key, stored)?;
-            if columns.is_none_or(|columns| columns.iter().any(|it| is_kept(it.0) && target.differs(row, it))) {
+            if columns.is_none_or(|columns| columns.iter().any(|it| is_kept(it.0) && target.differs(row, it)))
+            {
                 return Err(failed_verification("a write's old row is not the stored one"));
             }
         }

@@ -224,7 +224,9 @@ impl Execution<'_> {
     ) -> Outcome<Vec<Option<Fate>>> {
         let (found_at, _) = found.snapshots.expect("only READ COMMITTED rechecks");
         let mut fates = Vec::with_capacity(indexes.len());
-        for indexes in indexes.chunks(target.omitted.map_or(usize::MAX, |it| it.most_rows()).min(REREAD_AT_ONCE)) {
+        for indexes in
+            indexes.chunks(target.omitted.map_or(usize::MAX, |it| it.most_rows()).min(REREAD_AT_ONCE))
+        {
             let mut whole = Vec::new();
             if let Some(omitted) = target.omitted {
                 let rows = indexes.iter().map(|&index| (found.places[index], row_at(found.places[index])));

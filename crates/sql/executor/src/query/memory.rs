@@ -119,7 +119,8 @@ impl Spool<'_> {
     pub fn push_without(&mut self, places: &[usize]) -> Result<usize> {
         let start = self.values.len();
         self.execution.save(self.slots, &mut self.values);
-        let saved = places.iter().map(|place| std::mem::take(&mut self.values[start + place]).size_bytes()).sum();
+        let saved =
+            places.iter().map(|place| std::mem::take(&mut self.values[start + place]).size_bytes()).sum();
         self.length += 1;
         self.memory.add_row(&self.values[start..]).map(|()| saved)
     }
