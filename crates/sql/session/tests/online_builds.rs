@@ -37,7 +37,17 @@ fn race(
     later: impl AsyncFn(&mut [Connection; 2]),
     audit: &str,
 ) -> BTreeSet<String> {
-    let mut world = World::new();
+    race_in(World::new(), setup, build, meanwhile, later, audit)
+}
+
+fn race_in(
+    mut world: World,
+    setup: &str,
+    build: &str,
+    meanwhile: impl AsyncFn(&mut [Connection; 2]),
+    later: impl AsyncFn(&mut [Connection; 2]),
+    audit: &str,
+) -> BTreeSet<String> {
     let (mut builder, mut rivals) = (world.connect(), [world.connect(), world.connect()]);
     let (clock, mut outcomes) = (world.cluster.clock(), BTreeSet::new());
     for steps in 0.. {
@@ -81,6 +91,43 @@ fn outcomes(setup: &str, build: &str, statements: &[&str]) -> Vec<String> {
 #[test]
 fn a_duplicate_cannot_slip_past_a_unique_index() {
     assert_eq!(outcomes("", ADD_UNIQUE_INDEX, &[MOVE_BEHIND_THE_SCAN]), ["ERROR 23505"]);
+}
+
+/// Each statement waits for a rival while the index is finished, and is then planned again.
+#[test]
+fn a_statement_that_has_waited_reads_no_index_that_was_finished_meanwhile() {
+    const DATABASE: &str = "
+        ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql';
+        CREATE FUNCTION hall_for(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1 + 100; END';
+        CREATE FUNCTION has_code(int) RETURNS bool STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN EXISTS (SELECT FROM seats WHERE code = $1); END'";
+    const REPLACE: &str = "DELETE FROM seats WHERE id = 2; INSERT INTO seats VALUES (0, 41, 2, 1, 0)";
+    const ADD_HALL: &str = "INSERT INTO halls VALUES (102)";
+    let insert =
+        |of| format!("INSERT INTO halls SELECT hall_for(id) FROM seats WHERE {of} ON CONFLICT DO NOTHING");
+    for (held, statement, answer) in [
+        (REPLACE, "UPDATE seats SET spare = spare + 1 WHERE code IN (2, 3)".into(), "UPDATE 1"),
+        (ADD_HALL, insert("code IN (2, 3, 4)"), "INSERT 0 2"),
+        (ADD_HALL, insert("block = 0 AND id <= 2 AND has_code(id)"), "INSERT 0 1"),
+    ] {
+        let races = Cell::new(0);
+        let meanwhile = async |[holder, waiter]: &mut [Connection; 2]| {
+            // Any earlier, the statement would wait for the table, and take its snapshot only then.
+            if holder.ask("SELECT count(*) FROM pg_index WHERE NOT indisvalid").await == "0" {
+                return;
+            }
+            races.update(|it| it + 1);
+            holder.ask(&format!("BEGIN; {held}")).await;
+            let (answered, _) = join(waiter.ask(&statement), holder.ask("SELECT pg_sleep(1); COMMIT")).await;
+            assert_eq!(answered, answer, "{statement}");
+        };
+        let mut world = World::new();
+        world.set_up(DATABASE);
+        let (setup, build) = ("UPDATE seats SET spare = 0", "CREATE INDEX ON seats (code)");
+        let outcomes = race_in(world, setup, build, meanwhile, async |_| {}, "SELECT 'built'");
+        assert_eq!(Vec::from_iter(outcomes), ["built"]);
+        assert!(races.get() > 0, "{statement} never met the build");
+    }
 }
 
 #[test]
