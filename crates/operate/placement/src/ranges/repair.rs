@@ -28,12 +28,14 @@ pub fn finish_copies(draft: &mut Draft, topology: &Topology, survey: &Survey) {
             let holds_up_repair =
                 survey.is_away(join.node) && piece.spec.replicas.iter().any(|node| survey.is_dead(*node));
             let keeper = join.replaces.filter(|leaver| piece.may_need_log_of(*leaver));
+            // A joiner that has been promoted beside the keepers may fall silent too, and come back.
+            let may_be_served = piece.spec.replicas.len() > REPLICAS
+                || piece.spec.replicas.iter().any(|node| !survey.is_dead(*node));
             if draft.replicas[&join.node].is_leaving || holds_up_repair {
                 draft.edit(index, "copies_abandoned", |piece| {
                     piece.spec.joining.retain(|other| *other != join)
                 });
-            } else if keeper.is_some_and(|it| !survey.is_dead(it) || piece.spec.replicas.iter().any(is_safe))
-            {
+            } else if keeper.is_some() && may_be_served {
                 // The journals keep what a range's second best replica has yet to replay. So while only keepers have the
                 // end of the row log, one joiner serves the rows, and the others only have them.
             } else if is_safe(&join.node) && join.replaces.is_none_or(may_replace)

@@ -103,7 +103,7 @@ pub struct Fleet {
     /// What each storage node served in the last second.
     pub served: BTreeMap<NodeId, f64>,
     /// The bytes that each joiner has yet to copy, by the range's first key.
-    copying: BTreeMap<(NodeId, Key), f64>,
+    pub copying: BTreeMap<(NodeId, Key), f64>,
     placement: Option<(Placement, Context)>,
     seconds: u64,
     tenth: u8,

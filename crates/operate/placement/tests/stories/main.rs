@@ -239,11 +239,17 @@ fn silent_replicas_stay_in_their_range_while_no_other_has_the_row_log() {
         (old.clone(), 1),
         "one serves the rows, and two would let the journals go on"
     );
-    assert_eq!(
-        fleet.topology().ranges.get(&keys.start).1.joining.len(),
-        2,
-        "the rows have three copies all the same"
-    );
+    let range = fleet.topology().ranges.get(&keys.start);
+    let has_rows = |join: &&protocol::Join| !fleet.copying.contains_key(&(join.node, range.0.start.clone()));
+    assert_eq!(range.1.joining.iter().filter(has_rows).count(), 2, "the rows have three copies all the same");
+    let machine = fleet.topology().nodes[&new[0]].machine.clone();
+    for seconds in [3, 60] {
+        fleet.silent.insert(machine.clone());
+        fleet.run(seconds);
+        fleet.silent.remove(&machine);
+        fleet.run(30);
+        assert_eq!(replicas(&fleet), [&old[..], &new].concat(), "after a silence of {seconds} s");
+    }
     for is_slot_dropped in [false, true] {
         fleet.edit(|topology| topology.slots.retain(|_, _| !is_slot_dropped));
         fleet.run(30);
