@@ -335,6 +335,11 @@ impl Node for Journal {
             Message::FromSequencer(FromSequencer::GetUncovered(question)) => {
                 self.hear_inquiry(from, *question, context)
             }
+            Message::FromSequencer(FromSequencer::GetUncoveredOf(journal, question))
+                if self.id == Some(journal) =>
+            {
+                self.hear_inquiry(from, *question, context)
+            }
             Message::ToJournal(message) => self.receive_from_router(from, message, context),
             _ => {}
         }

@@ -466,3 +466,21 @@ fn only_a_leader_with_a_quorum_and_the_covered_entries_says_what_is_uncovered() 
     (rig.replicas[1], rig.replicas[2]) = (None, None);
     assert!(uncovered(&mut rig, 6, Position::default()).is_none());
 }
+
+#[test]
+fn a_leader_answers_no_question_about_another_journals_entries() {
+    let mut rig = Rig::new(Config::default());
+    let own = uncovered(&mut rig, 5, Position::default()).unwrap().journal;
+    let answered = [JournalId(own.0 + 1), own].map(|journal| {
+        let question = GetUncovered {
+            timeline: Default::default(),
+            last: basis(6),
+            covered: Position::default(),
+            digest: None,
+        };
+        rig.send(0, FromSequencer::GetUncoveredOf(journal, Box::new(question)));
+        rig.run(50);
+        rig.received.drain(..).any(|it| matches!(it, Message::ToSequencer(ToSequencer::Uncovered(_))))
+    });
+    assert_eq!(answered, [false, true]);
+}

@@ -170,7 +170,9 @@ impl Router {
                 cuts.into_iter().for_each(|(node, cut)| self.sessions.note_known(node, cut));
                 self.stirred = true;
             }
-            FromSequencer::Clock { .. } | FromSequencer::GetUncovered(_) => {}
+            FromSequencer::Clock { .. }
+            | FromSequencer::GetUncovered(_)
+            | FromSequencer::GetUncoveredOf(..) => {}
         }
     }
 

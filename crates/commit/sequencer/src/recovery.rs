@@ -15,7 +15,9 @@ use crate::roll_call::{self, RollCall};
 use bytes::Bytes;
 use consensus::Group;
 use protocol::message::cut::{Awaited, Cut, FromSequencer, GetUncovered, Losses};
-use protocol::{Basis, Context, JournalId, NodeId, Position, Standing, Time, Timeline, Topology, timing};
+use protocol::{
+    Basis, ClusterVersion, Context, JournalId, NodeId, Position, Standing, Time, Timeline, Topology, timing,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// It is in one leader's memory. The next begins again.
@@ -75,11 +77,15 @@ impl Recovery {
         for &journal in &awaited.journals {
             let (last, covered) = (Basis { era: cut.era, epoch: cut.epoch }, cut.position(journal));
             let question = GetUncovered { timeline, last, covered, digest: digests.last_covered(journal) };
+            let question = match topology.cluster_version >= ClusterVersion::V11 {
+                true => FromSequencer::GetUncoveredOf(journal, Box::new(question)),
+                false => FromSequencer::GetUncovered(Box::new(question)),
+            };
             // A replica that is being replaced is no longer listed, and may still lead.
             let leavers =
                 topology.nodes.iter().filter(|(_, it)| it.role == protocol::Role::Journal && it.draining);
             for replica in topology.journals[&journal].replicas.iter().chain(leavers.map(|(id, _)| id)) {
-                context.send(*replica, FromSequencer::GetUncovered(Box::new(question)));
+                context.send(*replica, question.clone());
             }
         }
     }

@@ -262,6 +262,8 @@ pub enum FromSequencer {
     },
     /// To each replica of a journal. Only its leader answers. Since version 10.
     GetUncovered(Box<GetUncovered>),
+    /// The same, since version 11. It also goes to replicas that may be of another journal.
+    GetUncoveredOf(JournalId, Box<GetUncovered>),
 }
 
 /// A cut, which names entries only by their positions, and what tells those from a second history's.
