@@ -5,6 +5,8 @@
 //! | How long does this usually take, and how often is it worth asking? | [`Latency`] |
 //! | Which replica should be asked? | [`ReplicaSelector`] |
 //! | When should it be tried again? | [`Backoff`] |
+//! | May it be sent a second time? | [`RepeatBudget`] |
+//! | Does this node's queue stand? | [`Congestion`] |
 //! | How long may shared work wait for company? | [`Beat`] |
 //! | May this stream run further ahead? | [`credit`] |
 //! | May this background work go on? | [`TokenBucket`] |
@@ -13,6 +15,8 @@
 
 mod backoff;
 mod beat;
+mod budget;
+mod congestion;
 pub mod credit;
 mod latency;
 mod selector;
@@ -20,6 +24,8 @@ mod token_bucket;
 
 pub use backoff::Backoff;
 pub use beat::Beat;
+pub use budget::{Need, RepeatBudget};
+pub use congestion::Congestion;
 pub use latency::Latency;
 pub use selector::ReplicaSelector;
 pub use token_bucket::TokenBucket;

@@ -165,6 +165,11 @@ impl<P: Copy + Eq + Hash> ReplicaSelector<P> {
         self.peers.get(&peer).map(|peer| peer.answered_at).filter(|time| *time > Time::ZERO)
     }
 
+    /// Whether it has been asked lately, so that what is [expected](Self::expected) of it is more than a guess.
+    pub fn knows(&self, peer: P, now: Time) -> bool {
+        self.peers.get(&peer).is_some_and(|peer| now - peer.asked_at < MEMORY)
+    }
+
     /// How long a request to the peer is expected to take.
     pub fn expected(&self, peer: P, now: Time) -> Duration {
         let Some(peer) = self.peers.get(&peer).filter(|peer| now - peer.asked_at < MEMORY) else {

@@ -94,6 +94,8 @@ messages! {
     Tables(load::Tables),
 
     Relayed(read::Relayed),
+
+    Congested(read::Congested),
 }
 
 impl Message {
@@ -148,6 +150,7 @@ impl Message {
                 | AppendReply(_)
                 | Detour(detour::Detour::Passed { .. })
                 | ReadReply(_)
+                | Congested(_)
                 | Relayed(
                     read::Relayed::Passed { .. }
                         | read::Relayed::Return { .. }

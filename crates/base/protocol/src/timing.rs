@@ -16,6 +16,8 @@ pub const RELAYS_BEAT: Duration = Duration::from_millis(3);
 pub const ROUND_TRIP: Duration = Duration::from_millis(5);
 /// A healthy thread is seldom later than this. Whoever has waited longer for one asks another as well.
 pub const JITTER: Duration = Duration::from_millis(10);
+/// A node whose requests keep waiting this long for its time is congested, and is to be sent less.
+pub const LONG_WAIT: Duration = JITTER.saturating_mul(2);
 /// How soon to try or look again, where waiting holds up clients and nothing will say when it is time.
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 /// A message that its node [does not need yet](crate::Node::may_defer) waits for no longer than this.

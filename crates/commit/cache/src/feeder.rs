@@ -319,7 +319,7 @@ impl Node for Feeder {
             }
             Message::ReadReply(ReadReply { id, answer }) => {
                 match answer {
-                    Answer::Elsewhere => self.selector.failed(from),
+                    Answer::Elsewhere | Answer::Busy => self.selector.failed(from),
                     _ => self.selector.answered(from, id, context.now),
                 }
                 if let (Some(fill), Answer::Page(page)) = (self.fills.remove(&id), answer) {

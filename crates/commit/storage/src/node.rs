@@ -8,6 +8,7 @@ use crate::flusher::Flusher;
 use crate::load;
 use crate::log_copier::LogCopier;
 use crate::long_rows::{Fetched, LongRows};
+use crate::pressure::Pressure;
 use crate::quarantine::{Quarantine, Step};
 use crate::reader::{Asker, Reader, Subject};
 use crate::relay::Relay;
@@ -93,6 +94,7 @@ pub struct Storage<E: Engine> {
     attaching_since: Option<Time>,
     store: Store<E>,
     reader: Reader,
+    pressure: Pressure,
     relay: Relay,
     copier: Copier<E>,
     log_copier: LogCopier,
@@ -142,6 +144,7 @@ impl<E: Engine> Storage<E> {
             next_row_log_trim: Time::ZERO,
             trimmer: Trimmer::default(),
             reader: Reader::new(config.clone()),
+            pressure: Pressure::default(),
             relay: Relay::default(),
             copier: Copier::new(config.clone()),
             log_copier: LogCopier::new(&config),
@@ -181,9 +184,10 @@ impl<E: Engine> Storage<E> {
                 (is_congested, context.now + if is_congested { CONGESTION_POLL } else { usual });
         }
         let arrivals = self.arrivals.tick(self.flusher.durable.epoch, &mut self.store.engine, context);
-        let writes = self.follow_stream(context)?.min(self.copy(context)?).min(arrivals);
+        let stream = self.follow_stream(context)?;
+        let writes = stream.min(self.copy(context)?).min(arrivals);
         self.look_further_ahead()?;
-        let reads = self.reader.tick(&self.store, context)?.min(self.relay.tick(context));
+        let reads = self.serve_reads(stream <= context.now, context)?.min(self.relay.tick(context));
         self.store.learn_from_reads()?;
         self.store.index.evict();
         let has_more_to_sweep = self.store.index.sweep(self.config.swept_blocks_per_turn);
@@ -192,6 +196,20 @@ impl<E: Engine> Storage<E> {
         self.take_stock(context.now);
         let wake = writes.min(reads).min(flush).min(self.tend_quarantine(context)?);
         Ok(if has_more_to_sweep { context.now } else { wake })
+    }
+
+    fn serve_reads(&mut self, has_more_to_apply: bool, context: &mut Context) -> Result<Time> {
+        let (reader, version) = (&mut self.reader, self.subscriber.topology().cluster_version);
+        let for_stream = if has_more_to_apply { reader.wait_for_stream(context.now) } else { Duration::ZERO };
+        self.pressure.observe(
+            reader.wait_for_threads(context.now).max(for_stream),
+            reader.newcomers(),
+            context,
+        );
+        reader.cluster_version = version;
+        let wake = reader.tick(&self.store, context)?;
+        self.pressure.tell(version, context);
+        Ok(wake)
     }
 
     fn copy(&mut self, context: &mut Context) -> Result<Time> {
@@ -402,7 +420,7 @@ impl<E: Engine> Storage<E> {
         self.flusher.needed_commits = self.flusher.needed_commits.max(attaching.commits);
         let is_patient = self.attaching_since.is_some_and(|since| now - since < MOST_WAIT_FOR_COMPACTION)
             && self.newest_known < pending.epoch.after(MOST_LAG_FOR_COMPACTION)
-            && !self.reader.has_awaited_stream_for(MOST_LAG_BESIDE_CLIENTS, now);
+            && self.reader.wait_for_stream(now) <= MOST_LAG_BESIDE_CLIENTS;
         let is_yet_to_ingest = attaching.commits > 0 && !self.store.index.is_ingesting();
         // Once it is a second behind, the sequencer would hold back their writes.
         let has_clients = |pending: &Pending| {
@@ -923,6 +941,8 @@ impl<E: Engine> Node for Storage<E> {
             ("storage_reads_waited_total", counters.waited),
             ("storage_read_wait_microseconds_total", counters.wait_micros),
             ("storage_reads_sent_elsewhere_total", counters.elsewhere),
+            ("storage_reads_shed_total", counters.shed),
+            ("storage_congested_microseconds_total", self.pressure.congestion.total.as_micros() as u64),
             ("storage_reads_relayed_total", self.relay.lookups),
             ("storage_reads_ahead_total", counters.ahead),
             ("storage_reads_too_old_total", counters.too_old),

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use protocol::message::probe::{Contents, Finding, ProbeReply, Question};
 use protocol::message::read::{Answer, Lookup, Page, ReadReply, Relayed, Scan};
 use protocol::message::row_log::ReadLog;
-use protocol::{Context, Epoch, Era, Key, KeyRange, NodeId, Time, limits, timing};
+use protocol::{ClusterVersion, Context, Epoch, Era, Key, KeyRange, NodeId, Time, limits, timing};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
@@ -43,7 +43,7 @@ const LONG_SCAN_WAIT: Duration = timing::STALL;
 /// One verifier asks every store, so each must send it only a few answers a second.
 const LONGEST_SWEEP: Duration = timing::FAILURE_TIMEOUT;
 
-/// Beyond this many in the background's queue, a scan that meets many deleted rows is sent elsewhere.
+/// Beyond this many in the background's queue, a scan that meets many deleted rows is shed.
 const MOST_DELAYED_SCANS: usize = limits::BACKLOG;
 
 pub enum Subject {
@@ -155,6 +155,7 @@ pub struct Counters {
     pub wait_micros: u64,
     pub ahead: u64,
     pub elsewhere: u64,
+    pub shed: u64,
     pub too_old: u64,
     pub long_scans: u64,
     pub from_disk: u64,
@@ -165,7 +166,7 @@ pub struct Reader {
     /// What came in this turn.
     arrived: Vec<(Asker, Subject)>,
     /// What is ready to be served, oldest first, each until when. One that is overdue, or has too many behind it, is
-    /// sent elsewhere. So a crowd leaves no work behind, and keeps no turn from ending.
+    /// shed. So a crowd leaves no work behind, and keeps no turn from ending.
     ready: VecDeque<(Time, Asker, Subject)>,
     /// The bytes of all long answers of this turn.
     turn_bytes: usize,
@@ -184,7 +185,7 @@ pub struct Reader {
     background: Background,
     /// Short reads that other threads are making from the disk.
     disk_reads: Background,
-    /// Those that wait to be among them, oldest first, each until when. When there are too many, more are sent elsewhere.
+    /// Those that wait to be among them, oldest first, each until when. When there are too many, more are shed.
     /// The node's own thread must not make them, or a disk that is behind would make each turn longer than the last.
     disk_queue: VecDeque<(Time, Asker, DiskRead)>,
     /// The bytes of this turn's long answers. A gateway and a snapshot stand for a transaction.
@@ -194,6 +195,8 @@ pub struct Reader {
     /// When each was sent, oldest first. Beyond the most, the oldest is forgotten.
     huge_answers: VecDeque<(Time, Asker)>,
     lender: Lender,
+    /// Says which answers its askers know.
+    pub cluster_version: ClusterVersion,
     pub counters: Counters,
 }
 
@@ -219,6 +222,7 @@ impl Reader {
             long_reads: BTreeMap::new(),
             rations_used,
             huge_answers,
+            cluster_version: ClusterVersion::OLDEST,
             counters,
         }
     }
@@ -240,10 +244,21 @@ impl Reader {
         self.waiting_count > 0
     }
 
-    /// Whether one of those has done so for longer than `time`.
-    pub fn has_awaited_stream_for(&self, time: Duration, now: Time) -> bool {
-        let is_old = |it: &Waiting| !it.requests.is_empty() && it.until + time < now + self.config.most_lag;
-        self.waiting.values().any(is_old)
+    /// For how long the first of those has done so.
+    pub fn wait_for_stream(&self, now: Time) -> Duration {
+        let until = self.waiting.values().filter(|it| !it.requests.is_empty()).map(|it| it.until).min();
+        now + self.config.most_lag - until.unwrap_or(Time::NEVER)
+    }
+
+    /// For how long the first of the reads that could be answered has waited for this thread, or for one that reads the disk.
+    pub fn wait_for_threads(&self, now: Time) -> Duration {
+        let firsts = [self.ready.front().map(|it| it.0), self.disk_queue.front().map(|it| it.0)];
+        now + self.config.most_lag - firsts.into_iter().flatten().min().unwrap_or(Time::NEVER)
+    }
+
+    /// Those whose requests have come in this turn.
+    pub fn newcomers(&self) -> impl Iterator<Item = NodeId> {
+        self.arrived.iter().filter(|(asker, _)| asker.relay.is_none()).map(|(asker, _)| asker.node)
     }
 
     pub fn receive(&mut self, asker: Asker, subject: Subject) {
@@ -316,7 +331,7 @@ impl Reader {
                 store.index.warm(self.ready.iter().take(WARMED_KEYS).filter_map(|(.., it)| it.first_rows()));
             }
             match self.ready.pop_front().expect("it has a front") {
-                (_, asker, Subject::Read(_)) if is_stale => self.refuse(asker, store.applied(), context),
+                (_, asker, Subject::Read(_)) if is_stale => self.shed(asker, context),
                 (_, asker, Subject::Probe(_)) if is_stale => asker.tell(None, context),
                 (_, asker, subject) => {
                     served += 1;
@@ -495,7 +510,7 @@ impl Reader {
         } else if self.disk_reads.running().len() >= self.config.most_disk_reads {
             match self.disk_queue.len() < self.config.most_queued_disk_reads {
                 true => self.disk_queue.push_back((context.now + self.config.most_lag, asker, read)),
-                false => self.refuse(asker, store.applied(), context),
+                false => self.shed(asker, context),
             }
         } else if !self.is_under_way(asker) {
             let work = match read {
@@ -516,7 +531,7 @@ impl Reader {
     /// Answers the reads that have come back from the disk, and starts as many of those that wait.
     fn tend_disk_reads<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
         while let Some((_, asker, _)) = self.disk_queue.pop_front_if(|(until, ..)| *until <= context.now) {
-            self.refuse(asker, store.applied(), context);
+            self.shed(asker, context);
         }
         self.finish_disk_reads(store, context)?;
         // Those that find their rows in memory by now take no thread.
@@ -634,7 +649,14 @@ impl Reader {
         asker.answer(Answer::TooOld, context);
     }
 
-    /// A snapshot within the retention may still be read at another replica, or here at a later try.
+    /// For lack of time, which says nothing of whether the snapshot can still be read.
+    fn shed(&mut self, asker: Asker, context: &mut Context) {
+        self.counters.shed += 1;
+        let knows_busy = self.cluster_version >= ClusterVersion::V11;
+        asker.answer(if knows_busy { Answer::Busy } else { Answer::Elsewhere }, context);
+    }
+
+    /// For lack of the keys or of the version. A snapshot within the retention may still be read at another replica, or here at a later try.
     fn refuse(&mut self, asker: Asker, applied: Epoch, context: &mut Context) {
         if asker.snapshot < applied.before(self.config.retention) {
             self.call_too_old(asker, context);
@@ -699,6 +721,7 @@ impl Reader {
             (Some(_), Some(Delay::DeletedRows)) if self.bulk_scans.len() < MOST_DELAYED_SCANS => {
                 self.bulk_scans.push_back(LongScan { asker, cursor, due });
             }
+            (Some(_), Some(_)) if !matches!(cursor.sink, Sink::Checksum(_)) => self.shed(asker, context),
             (_, Some(_)) => self.refuse_scan(asker, &cursor, store.applied(), context),
             (Some(_), None) if self.has_room_for_long_scan() => {
                 self.counters.long_scans += u64::from(!std::mem::replace(&mut cursor.is_long, true));

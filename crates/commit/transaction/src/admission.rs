@@ -5,7 +5,8 @@
 //! gateway, where it holds nothing and sends nothing.
 //!
 //! One kind of [`Limiter`] does this in two places. A transaction needs a permit of its thread before its first
-//! snapshot, and keeps it to its end, or until its client pauses. And it needs a permit of a checker before its first row lock, and keeps that until
+//! snapshot, which counts while it runs or waits for the cluster, and not while it waits for its client or for a row. The thread has
+//! fewer while storage is [congested](crate::read::lookups). And a transaction needs a permit of a checker before its first row lock, and keeps that until
 //! the checker has read the request. So a crowd for one checker's rows holds up nobody else. While a checker is behind, a transaction
 //! that locks nothing needs such a permit for its checks.
 //!
@@ -17,7 +18,8 @@ pub(crate) mod first_waves;
 pub(crate) mod limiter;
 pub(crate) mod traffic;
 
-use crate::admission::limiter::Limiter;
+use crate::Transaction;
+use crate::admission::limiter::{Limiter, Permit};
 use protocol::{Time, timing};
 use std::time::Duration;
 
@@ -33,8 +35,7 @@ pub struct Config {
     /// every session that was ready has run, so this keeps the thread's run queue short. A transaction stands in that
     /// queue a dozen times while it holds its locks. Readers are allowed [`READS_PER_STATEMENT`] times as many.
     pub statements_per_turn: usize,
-    /// A permit stops counting after this long, so that idle sessions, long scans and reads of a lost range
-    /// cannot shut others out.
+    /// A permit is overdue after this long. It still counts, but can no longer shut others out.
     pub permit_lifetime: Duration,
     /// How long a transaction may wait. Waiting is free, while a refusal costs more than a read and its client
     /// comes straight back, so this must not be short.
@@ -107,10 +108,34 @@ impl Admission {
     }
 }
 
+impl Transaction {
+    /// Takes nobody's place while it `waits` for something that most new transactions do not want.
+    pub async fn aside<T>(&self, waits: impl Future<Output = T>) -> T {
+        self.stand_aside();
+        let outcome = waits.await;
+        self.step_back_in();
+        outcome
+    }
+
+    pub(crate) fn stand_aside(&self) {
+        self.offer_permit(Limiter::set_aside);
+    }
+
+    pub(crate) fn step_back_in(&self) {
+        self.offer_permit(Limiter::take_back);
+    }
+
+    /// A limiter leaves alone a permit that is not its own.
+    fn offer_permit(&self, change: impl Fn(&mut Limiter, &mut Permit)) {
+        if let Some(permit) = &mut self.state().permit {
+            Class::ALL.into_iter().for_each(|class| self.database.limiter(class, |it| change(it, permit)));
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::admission::limiter::Permit;
     use crate::oneshot::{self, Receiver};
     use futures_util::FutureExt;
 

@@ -728,6 +728,7 @@ impl Node for Database {
             Message::Relayed(Relayed::Returned { from, reply }) => {
                 parts.reads.receive(from, reply, context.now)
             }
+            Message::Congested(_) => parts.reads.note_congested(from, context.now),
             Message::Traffic(message) => parts.background.receive(from, message, context.now),
             Message::ProbeReply(reply) => parts.questions.receive(reply),
             Message::FromSequencer(FromSequencer::Cut(cut)) if cut.era == parts.stream.topology().era() => {
@@ -821,6 +822,7 @@ impl Node for Database {
         if !parts.reads.has_writers {
             context.nap = context.nap.max(parts.single_reads.cycle.nap(context.now));
         }
+        parts.reads.advise(&mut parts.admission);
         let next = [
             parts.admission.tick(&config.admission, context.now),
             parts.background.tick(parts.stream.topology(), context),

@@ -336,7 +336,7 @@ impl Oracle {
     fn check_answer(&self, replica: NodeId, read: &Read, answer: &Answer) {
         let at = read.snapshot;
         let verdict = match (&read.lookup, answer) {
-            (_, Answer::Elsewhere | Answer::TooOld | Answer::AskAgain) => return,
+            (_, Answer::Elsewhere | Answer::Busy | Answer::TooOld | Answer::AskAgain) => return,
             _ if at > self.newest_epoch() => Err("that epoch has not been cut".into()),
             (Lookup::Key(key), Answer::Row(row)) if row.as_ref() == self.history.row(key, at) => Ok(()),
             (Lookup::Key(key), _) => Err(format!("the truth is {:?}", self.history.row(key, at))),

@@ -10,6 +10,7 @@ use crate::network::Network;
 use crate::switches::{Delivery, Switches, Trouble};
 use crate::trace::Trace;
 use protocol::message::append::{AppendReply, KeepCut};
+use protocol::message::read::{Answer, ReadReply};
 use protocol::{Context, HashMap, HashSet, Message, Node, NodeId, Report, Time, codec};
 use runtime::silence;
 use std::cmp::Reverse;
@@ -47,8 +48,10 @@ pub struct World {
     pub sync_micros: u64,
     /// How much longer each sync of these nodes takes.
     pub slow_disks: BTreeMap<NodeId, Duration>,
-    /// What a checker spends on each message to or from a gateway. All other work takes no time.
+    /// What a checker spends on each message to or from a gateway.
     pub checker_message_cost: Duration,
+    /// What each of these stores spends on a row or a page that it reads. All other work takes no time.
+    pub read_costs: BTreeMap<NodeId, Duration>,
     dice: Dice,
     /// The running processes.
     processes: HashMap<NodeId, Process>,
@@ -142,6 +145,7 @@ impl World {
             turns: 0,
             sync_micros,
             checker_message_cost: Duration::ZERO,
+            read_costs: BTreeMap::new(),
             slow_disks: BTreeMap::new(),
             dice,
             wiretap,
@@ -352,6 +356,7 @@ impl World {
         let answers = outbox.iter().filter(|(_, message)| matches!(message, Message::FromChecker(_))).count();
         // A question is read when it comes, and may be worked on in a later turn. Each has about one answer.
         let done = now + self.checker_message_cost * (questions + 9 * answers as u32) / 5;
+        let done = done + self.read_costs.get(&id).map_or(Duration::ZERO, |cost| *cost * reads_in(&outbox));
         (process.busy_until, process.context.last_turn) = (done, done - now);
         process.context.processor_time += done - now;
         if process.sync_ends == Time::NEVER && process.device.as_ref().is_some_and(|disk| disk.is_syncing()) {
@@ -429,6 +434,13 @@ impl World {
             *self.counters.entry(name).or_default() += count;
         }
     }
+}
+
+fn reads_in(outbox: &[(NodeId, Message)]) -> u32 {
+    let has_rows = |it: &Message| {
+        matches!(it, Message::ReadReply(ReadReply { answer: Answer::Row(_) | Answer::Page(_), .. }))
+    };
+    outbox.iter().filter(|(_, message)| has_rows(message)).count() as u32
 }
 
 impl Process {

@@ -174,8 +174,8 @@ pub struct ReadReply {
 pub enum Answer {
     Row(Option<Bytes>),
     Page(Page),
-    /// Ask another replica: this one is far behind, overloaded, or does not keep the key (for a
-    /// scan, the first key in its direction).
+    /// Ask another replica: this one is far behind, or does not keep the key (for a scan, the first key in its direction).
+    /// Before version 11 it also stands for [`Answer::Busy`].
     Elsewhere,
     /// This replica no longer has the versions of that snapshot, or that part of the change log.
     TooOld,
@@ -192,7 +192,13 @@ pub enum Answer {
         rows: Vec<Departure>,
         rest: Option<LogPosition>,
     },
+    /// This replica has had no time for it, and the others may have no more. From version 11.
+    Busy,
 }
+
+/// Requests keep waiting for this store. It says so again and again, to all whom it hears from or answers. From version 11.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Congested;
 
 /// Keeps one snapshot readable beyond the retention, and through restarts, for a minute from each time that it is sent.
 #[derive(Clone, Debug, Serialize, Deserialize)]

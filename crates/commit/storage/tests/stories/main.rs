@@ -256,8 +256,7 @@ fn reads_that_the_disk_cannot_keep_up_with_are_sent_elsewhere() {
                 },
             )
         });
-        let is_refusal =
-            |reply| matches!(reply, Message::ReadReply(it) if matches!(it.answer, Answer::Elsewhere));
+        let is_refusal = |reply| matches!(reply, Message::ReadReply(it) if matches!(it.answer, Answer::Busy));
         (0..8).map(|_| is_refusal(world.reply())).filter(|is_refused| *is_refused).count()
     });
     assert_eq!(refusals.max(), Some(8 - 2 - 3));

@@ -129,7 +129,7 @@ impl Background {
         Background {
             traffic: config.traffic.clone(),
             answers: Default::default(),
-            limiter: Limiter::new(PERMITS, 1, config.admission.permit_lifetime),
+            limiter: Limiter::new(PERMITS, 1, config.admission.permit_lifetime).lapsing(),
             bucket: TokenBucket::new(FIRST_SHARE),
             share: FIRST_SHARE,
             is_share_used: false,

@@ -9,7 +9,11 @@
 //! steps of those who hold one are never held up, and leave that much less room for newcomers.
 //!
 //! A holder that is waiting for its own client [parks](Limiter::park) its permit. If that lasts, as for a call to a
-//! payment provider, the permit counts as returned.
+//! payment provider, the permit counts as returned. So does that of one that [stands aside](Limiter::set_aside) while it waits
+//! for a row. Each counts again once it goes on.
+//!
+//! Invariant: only a permit that comes back within its lifetime widens the limit. An *overdue* one goes on counting, so a
+//! slow cluster is sent less. Overdue permits never take all the room, so no long work shuts others out.
 
 use crate::oneshot::Sender;
 use protocol::{Time, timing};
@@ -22,6 +26,8 @@ pub const PERIOD: Duration = timing::REVIEW_INTERVAL;
 const LEAST_SHARE_PERCENT: usize = 10;
 /// …and each period without it adds this much.
 const RECOVERY_PERCENT: usize = 3;
+/// Overdue permits leave one in so many of the least number. That is enough to start with, since those that come back widen the limit.
+const LEAST_PER_SPARED: usize = 16;
 /// Permits come back unseen, so a queue is looked at this often.
 const POLL_INTERVAL: Duration = timing::RESOLUTION;
 
@@ -32,8 +38,18 @@ const PARKING_INTERVAL: Duration = Duration::from_millis(PERIOD.as_millis() as u
 #[derive(Clone, Default)]
 pub struct Permit(Rc<()>);
 
-/// What a [parked](Limiter::park) permit was before.
-pub struct Parked(Weak<()>);
+impl Permit {
+    fn clones(&self) -> usize {
+        Rc::strong_count(&self.0) - 1
+    }
+
+    fn is_among<'a>(&self, originals: impl IntoIterator<Item = &'a Permit>) -> bool {
+        originals.into_iter().any(|original| Rc::ptr_eq(&original.0, &self.0))
+    }
+}
+
+/// What a [parked](Limiter::park) permit was before, unless it was overdue.
+pub struct Parked(Option<Weak<()>>);
 
 /// A waiter is sent its permit and how long it waited, or `None` if it is turned away.
 pub type Waiter = Sender<Option<(Permit, Duration)>>;
@@ -48,6 +64,15 @@ pub struct Limiter {
     /// The same for parked permits, with shorter periods.
     parking: [Permit; 2],
     next_parking: Time,
+    /// The originals of earlier periods that still have clones, at most one for each holder. The first stays, for any to join.
+    /// It is empty if permits [lapse](Self::lapsing).
+    overdue: Vec<Permit>,
+    /// How many clones those had when this period began.
+    overdue_count: usize,
+    /// Its clones are the permits that have been set aside.
+    aside: Permit,
+    /// So many holders are waiting for something that has failed, and take nobody's place.
+    pub excused: usize,
     /// How many were out when this period began, and have been handed out since.
     issued: usize,
     /// How many of this turn's steps are spoken for.
@@ -66,7 +91,7 @@ pub struct Limiter {
 }
 
 impl Limiter {
-    /// Without congestion it always allows the `least` number of permits to be out. One stops counting within its `lifetime`.
+    /// Without congestion it always allows the `least` number of permits to be out. One is overdue within its `lifetime`.
     pub fn new(least: usize, steps_per_turn: usize, lifetime: Duration) -> Limiter {
         let periods = lifetime.div_duration_f64(PERIOD).ceil().max(1.0) as usize;
         Limiter {
@@ -76,6 +101,10 @@ impl Limiter {
             next_period: Time::ZERO,
             parking: Default::default(),
             next_parking: Time::ZERO,
+            overdue: vec![Permit::default()],
+            overdue_count: 0,
+            aside: Permit::default(),
+            excused: 0,
             issued: 0,
             steps_taken: 0,
             steps_of_holders: 0,
@@ -86,6 +115,11 @@ impl Limiter {
             queue: VecDeque::new(),
             waits: 0,
         }
+    }
+
+    /// Has an overdue permit count as returned, where a holder that takes long is most likely waiting for something else.
+    pub fn lapsing(self) -> Limiter {
+        Limiter { overdue: Vec::new(), ..self }
     }
 
     /// `None` means that the caller must [`Self::wait`].
@@ -107,16 +141,39 @@ impl Limiter {
         self.steps_of_holders += 1;
     }
 
-    /// Has `permit` lapse soon, unless it is [taken up again](Self::unpark). `None` if it counts no longer anyway.
+    /// Has `permit` stop counting soon, unless it is [taken up again](Self::unpark). `None` if it is not one of ours.
     pub fn park(&self, permit: &mut Permit) -> Option<Parked> {
-        let counts = self.originals.iter().any(|original| Rc::ptr_eq(&original.0, &permit.0));
-        counts.then(|| Parked(Rc::downgrade(&std::mem::replace(permit, self.parking[0].clone()).0)))
+        if permit.is_among(&self.originals) {
+            Some(Parked(Some(Rc::downgrade(&std::mem::replace(permit, self.parking[0].clone()).0))))
+        } else if permit.is_among(self.overdue.iter().chain([&self.aside])) {
+            *permit = self.aside.clone();
+            Some(Parked(None))
+        } else {
+            None
+        }
     }
 
-    /// It never waits. A permit that has lapsed stays so.
-    pub fn unpark(&self, permit: &mut Permit, parked: Parked) {
-        if self.parking.iter().any(|original| Rc::ptr_eq(&original.0, &permit.0)) {
-            *permit = parked.0.upgrade().map(Permit).unwrap_or_default();
+    /// It never waits.
+    pub fn unpark(&mut self, permit: &mut Permit, Parked(original): Parked) {
+        if original.is_none() || permit.is_among(&self.parking) {
+            let original = original.and_then(|it| it.upgrade()).map(Permit);
+            *permit = original.or_else(|| self.overdue.first().cloned()).unwrap_or_default();
+        } else {
+            *permit = self.reissue();
+        }
+    }
+
+    /// Has `permit` stop counting at once, until it is [taken back](Self::take_back).
+    pub fn set_aside(&mut self, permit: &mut Permit) {
+        if permit.is_among(self.originals.iter().chain(&self.overdue)) {
+            *permit = self.aside.clone();
+        }
+    }
+
+    /// It never waits.
+    pub fn take_back(&mut self, permit: &mut Permit) {
+        if permit.is_among([&self.aside]) {
+            *permit = self.reissue();
         }
     }
 
@@ -141,24 +198,35 @@ impl Limiter {
     }
 
     pub fn in_use(&self) -> usize {
-        self.originals.iter().chain(&self.parking).map(|original| Rc::strong_count(&original.0) - 1).sum()
+        self.in_time() + self.overdue_count
     }
 
+    /// Those in use that are not overdue.
+    fn in_time(&self) -> usize {
+        self.originals.iter().chain(&self.parking).map(Permit::clones).sum()
+    }
+
+    /// Of those that are not overdue.
     fn limit(&self) -> usize {
-        let returned = self.issued.saturating_sub(self.in_use()).max(self.returned_before);
+        let returned = self.issued.saturating_sub(self.in_time()).max(self.returned_before);
         // The halving that congestion will bring at the period's end counts at once, or the limit would go on doubling.
         let share_percent = self.share_percent >> u32::from(self.is_congested);
-        let whole = self.least + if self.is_in_doubt { 0 } else { returned };
-        (whole * share_percent / 100).max(whole.min(1))
+        let least = self.least.saturating_sub(self.overdue_count).max(self.least.div_ceil(LEAST_PER_SPARED));
+        let whole = least + if self.is_in_doubt { 0 } else { returned };
+        (whole * share_percent / 100).max(whole.min(1)) + self.excused
     }
 
     fn issue(&mut self) -> Option<Permit> {
-        if self.steps_taken >= self.steps_per_turn || self.in_use() >= self.limit() {
+        if self.steps_taken >= self.steps_per_turn || self.in_time() >= self.limit() {
             return None;
         }
-        self.issued += 1;
         self.steps_taken += 1;
-        Some(self.originals[0].clone())
+        Some(self.reissue())
+    }
+
+    fn reissue(&mut self) -> Permit {
+        self.issued += 1;
+        self.originals[0].clone()
     }
 
     /// Turns away those who have waited `too_long`, and returns how many.
@@ -199,12 +267,19 @@ impl Limiter {
 
     fn begin_period(&mut self, now: Time) {
         self.next_period = now + PERIOD;
-        self.returned_before = self.issued.saturating_sub(self.in_use());
-        self.originals.pop_back();
+        self.returned_before = self.issued.saturating_sub(self.in_time());
+        let is_stuck = self.returned_before == 0 && self.in_time() > 0;
+        let oldest = self.originals.pop_back();
         self.originals.push_front(Permit::default());
-        self.issued = self.in_use();
+        if !self.overdue.is_empty() {
+            self.overdue.extend(oldest);
+            self.overdue.extract_if(1.., |original| original.clones() == 0).for_each(drop);
+            self.overdue_count = self.overdue.iter().map(Permit::clones).sum();
+        }
+        self.issued = self.in_time();
         self.share_percent = match std::mem::take(&mut self.is_congested) {
             true => (self.share_percent / 2).max(LEAST_SHARE_PERCENT),
+            false if is_stuck => self.share_percent,
             false => (self.share_percent + RECOVERY_PERCENT).min(100),
         };
     }
@@ -236,8 +311,20 @@ mod tests {
             assert_eq!(limiter.in_use(), counted);
             limiter.unpark(&mut permit, parked);
             (3..9).for_each(|it| _ = limiter.tick(Time::ZERO + PARKING_INTERVAL * it));
-            assert_eq!(limiter.in_use(), counted);
+            assert_eq!(limiter.in_use(), 1, "it counts again once it goes on");
         }
+    }
+
+    #[test]
+    fn slow_holders_go_on_counting_and_leave_a_little_room() {
+        let (mut limiter, mut held) = (Limiter::new(256, usize::MAX, 10 * PERIOD), Vec::new());
+        for period in 0..50 {
+            limiter.tick(Time::ZERO + PERIOD * period);
+            held.extend(std::iter::from_fn(|| limiter.try_acquire()));
+        }
+        assert_eq!(held.len(), 256 + 4 * 16);
+        limiter.tick(Time::ZERO + PERIOD * 50);
+        (0..1000).for_each(|_| drop(limiter.try_acquire().unwrap()));
     }
 
     #[test]

@@ -36,7 +36,6 @@ impl Transaction {
             return Ok(Some(permit));
         }
         self.abandon_early_checks(&mut self.state());
-        self.stand_aside();
-        Ok(self.database.permit_of(checker).await)
+        Ok(self.aside(self.database.permit_of(checker)).await)
     }
 }

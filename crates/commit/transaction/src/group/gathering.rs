@@ -201,10 +201,9 @@ impl Transaction {
 
     /// Returns whether it is to gather again.
     async fn await_call(&self, mut answer: Receiver<Call>) -> Result<bool> {
-        self.stand_aside();
         let mut rows = (Epoch::default(), Vec::new());
         loop {
-            match answer.await {
+            match self.aside(answer).await {
                 Call::Prepare(snapshot, next) => {
                     // All the followers wait for their rows at once, and then need no round trip in their turns.
                     let state = self.state();

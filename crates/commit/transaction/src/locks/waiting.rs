@@ -8,7 +8,6 @@
 //! own wait-for path, and never passes that path on. So nobody sees the cycle twice over, which a victim must.
 
 use crate::admission::backlog::Backlog;
-use crate::admission::limiter::Permit;
 use crate::locks::queue_entries::Standing;
 use crate::locks::request::{self, PendingRequest};
 use crate::state::buffer::Write;
@@ -174,6 +173,7 @@ impl Transaction {
             result = self.grouping().leave().and(result);
         }
         self.database.set_chain(self.id(), Vec::new());
+        self.step_back_in();
         let state = &mut *self.state();
         state.queue_entries.has_news = true;
         state.membership.forget_numbers();
@@ -381,20 +381,14 @@ impl Transaction {
             if self.database.backlog(checker, Backlog::try_admit) {
                 return Ok(());
             }
-            self.stand_aside();
             let generation = self.database.topology().generation;
-            if self.database.admit_to(checker).await {
+            if self.aside(self.database.admit_to(checker)).await {
                 return Ok(());
             }
             if self.database.topology().generation == generation {
                 return Err(Error::Unavailable("a checker"));
             }
         }
-    }
-
-    /// Gives back the thread's permit, since most new transactions want nothing that this one waits for.
-    pub(crate) fn stand_aside(&self) {
-        self.state().permit = Some(Permit::default());
     }
 
     async fn ask_for_grant(
@@ -444,6 +438,8 @@ impl Transaction {
             if is_at_ease {
                 // Silence is what it expects.
                 lock_wait.unanswered = Duration::ZERO;
+            }
+            if is_queued {
                 self.stand_aside();
             }
             let is_due = lock_wait.waited >= asked_after + lock_wait.gap(asked_after, is_at_ease, database);

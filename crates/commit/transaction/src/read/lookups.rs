@@ -1,20 +1,25 @@
 //! Gets each lookup answered by some replica, going around those that are slow.
 //!
 //! A lookup at an epoch has one right answer, whoever gives it. So identical lookups share a
-//! request, and asking a second replica is always safe. While [long answers are arriving](super::inflow), it is not always wise.
+//! request, and asking a second replica is always safe. Whether it is wise, [`repeats`] decides. What slow stores mean for
+//! new transactions is in [`congestion`].
 //!
 //! Invariant: a replica is the first choice of only so many unanswered lookups. The others are *held* here, where they
 //! cost storage nothing, and where those are dropped that nobody waits for any more.
+
+mod congestion;
+mod repeats;
 
 use crate::database::TIME_FOR_AN_ERROR;
 use crate::oneshot::Sender;
 use crate::read::holds::Holds;
 use crate::read::homes::{Homes, Lane};
-use crate::read::inflow::{SharedInflow, Standing};
+use crate::read::inflow::SharedInflow;
 use crate::read::slow_machines::SlowMachines;
 use crate::stopwatch::Stopwatch;
 use crate::{Config, Error, Result};
-use flow::{Backoff, ReplicaSelector};
+use congestion::Congestion;
+use flow::{RepeatBudget, ReplicaSelector};
 use protocol::message::read::{Answer, Lookup, Read, ReadReply, Relayed, Scan};
 use protocol::{
     Context, Epoch, HashMap, Key, KeyRange, NodeId, RangeId, RangeSpec, Role, Time, Timeline, Topology,
@@ -29,15 +34,11 @@ use std::time::Duration;
 
 /// A lookup has timed out, and may well be answered if it is made again.
 pub const STORAGE_IS_SLOW: Error = Error::Unavailable("storage");
-/// Some replica has let the snapshot expire, and the others are silent. Unless it is held, they will have too.
-const NO_REPLICA_REMEMBERS: Error = Error::Unavailable("a replica that still has the snapshot");
 
 /// How many lookups may be under way that were first sent to one replica.
 const WINDOW: usize = limits::KEYS_PER_TURN;
 /// While answers are long, the window holds only about this much of them, since they may all arrive in one turn.
 const WINDOW_BYTES: usize = 8 << 20;
-/// While lookups are held, all replicas have queues. One that is answering then has this many times as long.
-const CROWDED_TIMEOUT: u32 = 5;
 
 /// Many answers of this size fill a link too, so each counts as a piece. The driver tells of the pieces of long ones.
 const SMALLEST_PIECE_BYTES: usize = 4 << 10;
@@ -92,6 +93,8 @@ pub struct Reads {
     /// The ids of trials, oldest first, each with that of the read that it is for. Beyond the most, the oldest is forgotten.
     trials: VecDeque<(u64, u64, SharedInflow)>,
     selector: ReplicaSelector<NodeId>,
+    pub budget: RepeatBudget,
+    congestion: Congestion,
     homes: Homes,
     slow_machines: SlowMachines,
     /// Oldest first. Beyond the most, only those of the oldest snapshots in use are kept.
@@ -105,7 +108,7 @@ pub struct Reads {
     routes: HashMap<(RangeId, Lane), NodeId>,
     sent: u64,
     merged: u64,
-    hedged: u64,
+    repeated: u64,
     pub stopwatch: Stopwatch,
 }
 
@@ -128,6 +131,8 @@ struct Pending {
     setbacks: Option<(u8, Time)>,
     /// No answer may ever arrive, so bytes excuse no waiting.
     keeps_breaking_off: bool,
+    /// A replica has told it to ask again, so that is no repeat.
+    is_invited: bool,
     /// The replica in whose window it counts. `None` until it has been sent.
     first_choice: Option<NodeId>,
     waiters: SmallVec<[Sender<Result<Answer>>; 1]>,
@@ -141,6 +146,14 @@ struct Ask {
     state: AskState,
     /// How much of this replica's answer has come.
     bytes: usize,
+    /// It was a repeat, and the budget has paid for it.
+    was_paid_for: bool,
+}
+
+impl Ask {
+    fn first(node: NodeId, sent: Time) -> Ask {
+        Ask { node, sent, state: AskState::Waiting, bytes: 0, was_paid_for: false }
+    }
 }
 
 impl Pending {
@@ -181,24 +194,11 @@ impl Pending {
     }
 }
 
-impl Ask {
-    /// How long the same replica is left alone before it is asked again. The pause grows with the age of the
-    /// lookup, or thousands that wait for an overloaded replica would bury it under copies of themselves.
-    fn pause(&self, began: Time, config: &Config) -> Duration {
-        let backoff = match self.state {
-            AskState::Waiting => Backoff { first: config.ask_again_after, longest: Duration::MAX },
-            AskState::Declined | AskState::TooOld => {
-                Backoff { first: config.hedge_after, longest: config.ask_again_after }
-            }
-        };
-        backoff.after_waiting(self.sent - began)
-    }
-}
-
 #[derive(Clone, Copy, PartialEq)]
 enum AskState {
     Waiting,
     Declined,
+    Busy,
     TooOld,
 }
 
@@ -249,6 +249,7 @@ impl Reads {
             inflow_time_before: Duration::ZERO,
             setbacks: None,
             keeps_breaking_off: false,
+            is_invited: false,
             first_choice: None,
             waiters,
             asks,
@@ -293,6 +294,7 @@ impl Reads {
         let Some(pending) = self.pending.get_mut(&id) else { return self.end_trial(id, now) };
         let Some(ask) = pending.asks.iter_mut().find(|ask| ask.node == from) else { return };
         pending.is_foreseen = false;
+        let was_paid_for = ask.was_paid_for;
         let state = match (&answer, &pending.lookup) {
             (Answer::Row(_), Lookup::Key(_))
             | (Answer::Page(_), Lookup::Scan(_) | Lookup::Merge(_))
@@ -309,15 +311,21 @@ impl Reads {
                 {
                     return self.refuse_exchange_of(id);
                 }
+                self.budget.note_success();
+                if was_paid_for {
+                    self.settle_repeat(id, from, now);
+                }
                 return self.finish(id, Ok(answer));
             }
             (Answer::AskAgain, _) => {
                 // That was a whole exchange with a replica that is working for us, so the time limit starts anew.
                 pending.asks.retain(|ask| ask.node != from);
                 pending.begin(now);
+                pending.is_invited = true;
                 return self.to_send.push(id);
             }
             (Answer::TooOld, _) => AskState::TooOld,
+            (Answer::Busy, _) => AskState::Busy,
             _ => AskState::Declined,
         };
         if std::mem::replace(&mut ask.state, state) == AskState::Waiting {
@@ -364,6 +372,7 @@ impl Reads {
         to_send.drain(..).for_each(|id| self.send_or_hold(id, topology, config, context));
         self.to_send = to_send;
         let next_review = self.review_due(topology, config, context);
+        self.review_congestion(topology, context.now);
         if self.held.is_empty() { next_review } else { next_review.min(self.sweep_held(context.now)) }
     }
 
@@ -383,7 +392,7 @@ impl Reads {
             // The selector times one request to a replica at a time, and knows of this turn's first.
             (*under_way, self.sent, read.first_choice) = (*under_way + 1, self.sent + 1, Some(node));
             self.reviews.push_back((context.now + config.hedge_after, id));
-            read.asks.push(Ask { node, sent: context.now, state: AskState::Waiting, bytes: 0 });
+            read.asks.push(Ask::first(node, context.now));
             let (snapshot, lookup) = (read.snapshot, read.lookup.clone());
             context.send(node, Read { id, era: topology.era(), timeline: self.timeline, snapshot, lookup });
         } else if is_behind_others || !self.send_first(id, topology, config, context) {
@@ -422,99 +431,9 @@ impl Reads {
         self.next_sweep
     }
 
-    /// Returns when the next one is due.
-    fn review_due(&mut self, topology: &Topology, config: &Config, context: &mut Context) -> Time {
-        while let Some(&(time, id)) = self.reviews.front() {
-            if self.pending.contains_key(&id) {
-                if time > context.now {
-                    return time;
-                }
-                self.review(id, topology, config, context);
-                self.reviews.push_back((context.now + config.hedge_after, id));
-            }
-            self.reviews.pop_front();
-        }
-        Time::NEVER
-    }
-
-    /// On a crowded machine everyone is slow, and a fixed limit would send every read twice.
-    fn timeout(&self, config: &Config) -> Duration {
-        self.selector.usual().timeout().min(config.ask_again_after).max(config.hedge_after)
-    }
-
-    /// How long `read` waits for `asked` in any case, because the other replicas have long queues too. Its copies would
-    /// make those longer, so stores that had once fallen behind would stay there.
-    fn overload_wait(
-        &self,
-        read: &Pending,
-        asked: NodeId,
-        topology: &Topology,
-        config: &Config,
-        now: Time,
-    ) -> Duration {
-        let others = range_for(&read.lookup, topology).replicas.iter().filter(|node| **node != asked);
-        let quickest = others
-            .map(|node| self.selector.expected(*node, now))
-            .fold(self.selector.usual().mean(), Duration::min);
-        match quickest.saturating_sub(topology.distance) {
-            queue if queue * CROWDED_TIMEOUT < config.ask_again_after => Duration::ZERO,
-            queue => (queue * CROWDED_TIMEOUT).min(config.read_timeout / 3),
-        }
-    }
-
-    /// A replica that is answering others is busy, not frozen, and hedging would only add load.
-    fn review(&mut self, id: u64, topology: &Topology, config: &Config, context: &mut Context) {
-        let (now, read) = (context.now, &self.pending[&id]);
-        if read.is_late(now) || read.is_abandoned() {
-            return self.finish(id, Err(STORAGE_IS_SLOW));
-        }
-        if read.blocks_others && self.is_hopeless(read, topology, config, now) {
-            return self.finish(id, Err(NO_REPLICA_REMEMBERS));
-        }
-        if let Some(ask) = read.asks.last().filter(|ask| ask.state == AskState::Waiting) {
-            let heard = self.selector.answered_at(ask.node).unwrap_or_default().max(ask.sent);
-            let is_stalled = read.asks.len() == 1 && self.slow_machines.is_stalled(ask.node, now);
-            let is_busy = is_bulk(&read.lookup) || now - heard < self.timeout(config) && !is_stalled;
-            let times = if self.held.is_empty() { 1 } else { CROWDED_TIMEOUT };
-            // Pages queue for storage's threads for most of a second. To ask all replicas for each would treble that queue.
-            let is_queued = is_bulk(&read.lookup)
-                && now - heard < config.ask_again_after
-                && now - ask.sent < config.read_timeout / 3;
-            let is_apart = self.homes.is_readers(ask.node) || self.homes.is_cold(ask.node);
-            if is_queued
-                || (read.is_foreseen || read.lane == Lane::Readers && is_apart)
-                    && now - ask.sent < READERS_WAIT
-                || is_busy && now - ask.sent < times * config.ask_again_after
-                || now - ask.sent < self.overload_wait(read, ask.node, topology, config, now)
-            {
-                return;
-            }
-        }
-        let before = self.sent;
-        self.send(id, topology, config, context);
-        self.hedged += self.sent - before;
-    }
-
-    /// Whether the snapshot has expired at all replicas but those that have long been of no use. A writer that waited
-    /// for them would hold its locks meanwhile, until the snapshots of those in line behind it had expired too.
-    /// It is only a guess, since a silent replica may have just come back, so a mere query does not go by it.
-    fn is_hopeless(&self, read: &Pending, topology: &Topology, config: &Config, now: Time) -> bool {
-        let is_too_old = |ask: &Ask| ask.state == AskState::TooOld;
-        let is_gone = |node: &NodeId| self.selector.silence(*node, now) >= config.read_timeout;
-        let has_failed = |node: &NodeId| {
-            read.asks.iter().any(|ask| ask.node == *node && (is_too_old(ask) || is_gone(node)))
-        };
-        read.asks.iter().any(is_too_old) && {
-            let replicas = self.replicas_for(read, range_for(&read.lookup, topology), topology);
-            replicas.iter().all(has_failed)
-                && self.strangers_for(read, &replicas, topology, config, now).is_empty()
-        }
-    }
-
     fn send(&mut self, id: u64, topology: &Topology, config: &Config, context: &mut Context) {
         let now = context.now;
         let Some(read) = self.pending.get(&id) else { return };
-        let began = read.began.unwrap_or(now);
         let range = range_for(&read.lookup, topology);
         let mut replicas = self.replicas_for(read, range, topology);
         let ask_of = |node: NodeId| read.asks.iter().find(|ask| ask.node == node);
@@ -524,17 +443,7 @@ impl Reads {
             return self.finish(id, Err(Error::SnapshotTooOld));
         }
         if !read.asks.is_empty() {
-            // Every replica is asked before any is asked again. One that has begun to answer would only queue a second copy.
-            let is_due = |ask: &Ask| ask.bytes == 0 && now - ask.sent >= ask.pause(began, config);
-            replicas.retain(|node| ask_of(*node).is_none_or(is_due));
-            if read.asks.iter().any(|ask| ask.state == AskState::Waiting) {
-                self.try_out(id, &mut replicas, topology, context);
-            }
-            let asks = &self.pending[&id].asks;
-            let ask_of = |node: NodeId| asks.iter().find(|ask| ask.node == node);
-            let last_asked = |node: NodeId| ask_of(node).map(|ask| ask.sent);
-            let longest_ago = replicas.iter().map(|node| last_asked(*node)).min();
-            replicas.retain(|node| Some(last_asked(*node)) == longest_ago);
+            self.keep_those_to_ask_next(id, &mut replicas, topology, config, context);
         }
         let read = &self.pending[&id];
         if read.first_choice.is_none() {
@@ -547,6 +456,13 @@ impl Reads {
         let preferred = is_bulk(&read.lookup).then(|| replicas.iter().copied().find(is_alive)).flatten();
         let preferred = preferred.or(home.filter(|home| self.keeps_to(*home, &replicas, now)));
         let Some(node) = preferred.or_else(|| self.selector.choose(&replicas, now)) else { return };
+        let node =
+            if read.asks.is_empty() { self.with_shortest_queue(node, &replicas, config, now) } else { node };
+        let need = self.need_of_repeat(read, node, config, now);
+        if need.is_some_and(|need| !self.budget.try_spend(need, now)) {
+            return;
+        }
+        self.repeated += u64::from(need.is_some());
         let (snapshot, lookup) = (read.snapshot, read.lookup.clone());
         let request = Read { id, era: topology.era(), timeline: self.timeline, snapshot, lookup };
         match (read.is_foreseen && read.asks.is_empty()).then(|| self.relay_for(node, config, now)).flatten()
@@ -559,6 +475,9 @@ impl Reads {
         self.sent += 1;
         if read.first_choice.is_none() && !is_bulk(&read.lookup) {
             self.routes.insert((range.id, read.lane), node);
+            if self.is_full(range, node, topology.distance, now) {
+                self.congestion.note_full(range, read.lane, now);
+            }
         }
 
         // Probes keep to their lane.
@@ -583,7 +502,9 @@ impl Reads {
                 },
             );
         }
-        let Pending { asks, first_choice, .. } = &mut **self.pending.get_mut(&id).expect("found above");
+        let Pending { asks, first_choice, is_invited, .. } =
+            &mut **self.pending.get_mut(&id).expect("found above");
+        *is_invited = false;
         if first_choice.is_none() {
             *first_choice = Some(node);
             *self.under_way.entry(node).or_default() += 1;
@@ -591,7 +512,7 @@ impl Reads {
         }
         let bytes = asks.iter().find(|ask| ask.node == node).map_or(0, |ask| ask.bytes);
         asks.retain(|ask| ask.node != node);
-        asks.push(Ask { node, sent: now, state: AskState::Waiting, bytes });
+        asks.push(Ask { bytes, was_paid_for: need.is_some(), ..Ask::first(node, now) });
     }
 
     /// A store that is well, and that this gateway talks to anyway.
@@ -602,48 +523,6 @@ impl Reads {
 
     fn is_well(&self, node: NodeId, now: Time) -> bool {
         !self.slow_machines.is_shunned(node, now) && !self.slow_machines.is_stalled(node, now)
-    }
-
-    /// Keeps those of the `replicas` that may be asked for what another still owes, and gives the rest a trial.
-    fn try_out(
-        &mut self,
-        id: u64,
-        replicas: &mut SmallVec<[NodeId; 8]>,
-        topology: &Topology,
-        context: &mut Context,
-    ) {
-        let Pending { snapshot, lookup, inflow, .. } = &*self.pending[&id];
-        replicas.retain(|&mut node| {
-            let standing = inflow.borrow().standing(node, context.now);
-            if standing == Standing::Untried {
-                self.last_id += 1;
-                inflow.borrow_mut().begin_trial(node, self.last_id, context.now);
-                self.trials.drain(..self.trials.len().saturating_sub(limits::SHORT_QUEUE - 1));
-                self.trials.push_back((self.last_id, id, inflow.clone()));
-                let lookup = Lookup::Size(KeyRange::only(piece_for(lookup, topology).0.start.clone()));
-                context.send(
-                    node,
-                    Read {
-                        id: self.last_id,
-                        era: topology.era(),
-                        timeline: self.timeline,
-                        snapshot: *snapshot,
-                        lookup,
-                    },
-                );
-            }
-            standing == Standing::Fit
-        });
-    }
-
-    fn end_trial(&mut self, id: u64, now: Time) {
-        if let Ok(place) = self.trials.binary_search_by_key(&id, |(trial, ..)| *trial)
-            && let Some((_, read, inflow)) = self.trials.remove(place)
-            && inflow.borrow_mut().end_trial(id, now)
-            && !self.to_send.contains(&read)
-        {
-            self.to_send.push(read);
-        }
     }
 
     /// Whether to ask `home`, though it may seem a little slower than other `replicas`. With twenty stores on a machine,
@@ -681,7 +560,7 @@ impl Reads {
     /// The former replicas are tried as soon as a present one has declined.
     fn replicas_for(&self, read: &Pending, range: &RangeSpec, topology: &Topology) -> SmallVec<[NodeId; 8]> {
         let mut replicas = SmallVec::from_slice(&range.replicas);
-        if read.asks.iter().any(|ask| ask.state != AskState::Waiting) {
+        if read.asks.iter().any(|ask| matches!(ask.state, AskState::Declined | AskState::TooOld)) {
             let at_snapshot = self.topologies.iter().rfind(|topology| topology.since <= read.snapshot);
             let former =
                 at_snapshot.or(self.topologies.front()).map(|it| &range_for(&read.lookup, it).replicas);
@@ -703,7 +582,9 @@ impl Reads {
         now: Time,
     ) -> Vec<NodeId> {
         let ask_of = |node: &NodeId| read.asks.iter().find(|ask| ask.node == *node);
-        let has_declined = |node: &NodeId| ask_of(node).is_some_and(|ask| ask.state != AskState::Waiting);
+        let has_declined = |node: &NodeId| {
+            ask_of(node).is_some_and(|ask| matches!(ask.state, AskState::Declined | AskState::TooOld))
+        };
         if read.snapshot >= topology.since || !replicas.iter().all(has_declined) {
             return Vec::new();
         }
@@ -759,7 +640,7 @@ impl Reads {
         [
             ("gateway_lookups_total", self.sent),
             ("gateway_lookups_merged_total", self.merged),
-            ("gateway_lookups_hedged_total", self.hedged),
+            ("gateway_lookups_hedged_total", self.repeated),
             ("gateway_lookups_pending", self.pending.len() as u64),
         ]
     }

@@ -37,7 +37,7 @@ pub struct SlowMachines {
     cold: usize,
     next_review: Time,
     /// When any machine last answered.
-    heard_at: Time,
+    pub heard_at: Time,
 }
 
 #[derive(Clone, Default)]

@@ -119,7 +119,8 @@ impl Execution<'_> {
             }
             Effect::Sleep => {
                 let seconds = arguments[0].float().clamp(0.0, 1e9);
-                services.database.sleep(Duration::try_from_secs_f64(seconds).unwrap_or_default()).await;
+                let time = Duration::try_from_secs_f64(seconds).unwrap_or_default();
+                self.transaction.aside(services.database.sleep(time)).await;
                 "".into()
             }
             Effect::Advisory(request) => {

@@ -28,7 +28,7 @@ pub struct Lobby {
 
 impl Lobby {
     pub fn new() -> Lobby {
-        let limiter = Limiter::new(LEAST_LOGINS, usize::MAX, LOGIN_COUNTS_FOR);
+        let limiter = Limiter::new(LEAST_LOGINS, usize::MAX, LOGIN_COUNTS_FOR).lapsing();
         Lobby { waiting: VecDeque::new(), limiter, opened: Instant::now() }
     }
 
