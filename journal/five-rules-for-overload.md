@@ -1,0 +1,1 @@
+# Five rules for overload
