@@ -96,6 +96,7 @@ messages! {
     Relayed(read::Relayed),
 
     Congested(read::Congested),
+    TimedRead(read::TimedRead),
 }
 
 impl Message {
@@ -103,6 +104,14 @@ impl Message {
     pub fn answered_read(beginning: &[u8]) -> Option<u64> {
         let ((kind, id), _) = postcard::take_from_bytes(beginning).ok()?;
         matches!(kind, Kind::ReadReply).then_some(id)
+    }
+
+    /// The read that it puts to a store, in either form.
+    pub fn read(&self) -> Option<&read::Read> {
+        match self {
+            Message::Read(read) | Message::TimedRead(read::TimedRead { read, .. }) => Some(read),
+            _ => None,
+        }
     }
 
     /// These need not wake a node that [says so](crate::Node::may_defer).

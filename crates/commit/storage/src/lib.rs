@@ -74,7 +74,7 @@ pub struct Config {
     pub row_log_bytes: u64,
     /// Each trimming of the row log is a range deletion, which the engine does not want many of.
     pub row_log_trim_interval: Duration,
-    /// About the most that is applied between two rounds of reads. An epoch is divided only into far larger parts.
+    /// About the most that is applied between two short rounds of reads. An epoch is divided only into far larger parts.
     pub apply_bytes_per_turn: usize,
     /// A larger one takes many turns. Meanwhile the node looks ahead, and answers for the keys that it leaves alone…
     pub large_epoch_bytes: usize,
@@ -98,13 +98,14 @@ pub struct Config {
     /// The same, when only the epoch has moved.
     pub idle_flush_interval: Duration,
 
-    /// A read that is further ahead than this, or has waited this long, is sent elsewhere.
+    /// A read that is further ahead than this, or has waited this long for the stream, is sent elsewhere. One that does not say
+    /// how long it can wait has this long in any other queue too.
     pub most_lag: Duration,
     /// So is one that would have to wait with this many others.
     pub most_waiting_reads: usize,
-    /// How many short reads other threads may be making from the disk. More wait, for `most_lag` at most.
+    /// How many short reads other threads may be making from the disk. More wait.
     pub most_disk_reads: usize,
-    /// Beyond this many they are sent elsewhere. A scan of a table is a lookup for each bucket at once, and if those
+    /// Beyond this many they are shed. A scan of a table is a lookup for each bucket at once, and if those
     /// do not fit it may never finish.
     pub most_queued_disk_reads: usize,
     /// Once a turn has sent one reader this much in long answers, its other reads are told to come again.

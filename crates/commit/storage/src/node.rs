@@ -10,7 +10,7 @@ use crate::log_copier::LogCopier;
 use crate::long_rows::{Fetched, LongRows};
 use crate::pressure::Pressure;
 use crate::quarantine::{Quarantine, Step};
-use crate::reader::{Asker, Reader, Subject};
+use crate::reader::{Asker, Reader, Subject, Terms};
 use crate::relay::Relay;
 use crate::row_log::Trimmer;
 use crate::store::{Owner, PendingEpoch, Progress, Store};
@@ -19,7 +19,7 @@ use protocol::message::admin::Admin;
 use protocol::message::cut::{FromSequencer, ToSequencer};
 use protocol::message::load::{GetLoad, KeptRange, Load, Tables};
 use protocol::message::probe::{Finding, Probe, ProbeReply, Question, Room};
-use protocol::message::read::{Answer, Lookup, Read, ReadReply, Relayed};
+use protocol::message::read::{Answer, Lookup, Read, ReadReply, Relayed, TimedRead};
 use protocol::message::stream::{FromRouter, RangeReport, ToRouter};
 use protocol::{
     Changes, Context, Epoch, Fatal, Key, KeyRange, KeySet, Message, Meter, Node, NodeId, Report, TableId,
@@ -33,6 +33,8 @@ use subscriber::{Event, Subscriber, SubscriptionId};
 
 /// An epoch that is just large takes this many turns.
 const TURNS_OF_A_LARGE_EPOCH: usize = 16;
+/// After a turn that was full of reads, the stream gets this many times its usual bytes on top. So reads cannot starve it.
+const STREAMS_SHARE: usize = 16;
 /// About ten changes. With a turn for each, a node would fall behind a stream of large epochs.
 const LEAST_BYTES_OF_A_TURN: usize = 200;
 /// How often the engine is asked whether it is congested, while it is. Otherwise it is asked after each flush, and now
@@ -206,6 +208,10 @@ impl<E: Engine> Storage<E> {
             reader.newcomers(),
             context,
         );
+        // Otherwise it may be the stream that makes turns long.
+        if !has_more_to_apply {
+            reader.fit_quota(context.last_turn);
+        }
         reader.cluster_version = version;
         let wake = reader.tick(&self.store, context)?;
         self.pressure.tell(version, context);
@@ -359,7 +365,9 @@ impl<E: Engine> Storage<E> {
 
     /// Returns when it wants to go on.
     fn follow_stream(&mut self, context: &mut Context) -> Result<Time> {
-        let Config { apply_bytes_per_turn: mut budget, large_epoch_bytes, retention, .. } = self.config;
+        let Config { apply_bytes_per_turn, large_epoch_bytes, retention, .. } = self.config;
+        let mut budget =
+            apply_bytes_per_turn + self.reader.in_proportion(STREAMS_SHARE * apply_bytes_per_turn);
         let slice_bytes = LEAST_BYTES_OF_A_TURN.max(large_epoch_bytes / TURNS_OF_A_LARGE_EPOCH);
         while budget > 0 {
             if let Some(epoch) = self.skip_if_before.take_if(|_| !self.store.is_amid_epoch()) {
@@ -779,15 +787,16 @@ impl<E: Engine> Storage<E> {
         node: NodeId,
         relay: Option<NodeId>,
         Read { id, era, timeline, snapshot, lookup }: Read,
+        (terms, is_repeat): (Terms, bool),
         context: &mut Context,
     ) {
-        let asker = Asker { node, id, era, snapshot, relay };
+        let asker = Asker { node, id, era, snapshot, relay, terms };
         // The asker means other commits by that epoch than we do.
         if self.subscriber.seen().contradicts(timeline, snapshot) {
             return asker.answer(Answer::Elsewhere, context);
         }
         // A peer replica's copy is load that will pass by itself.
-        if node.is_visitor() {
+        if node.is_visitor() && !is_repeat {
             self.meter.count(|| load::span(&lookup), &mut context.random);
             self.log_copier.has_readers = true;
         }
@@ -808,7 +817,11 @@ impl<E: Engine> Node for Storage<E> {
             Message::Probe(probe) if self.subscriber.seen().contradicts(probe.timeline, probe.snapshot) => {
                 context.send(from, ProbeReply { id: probe.id, finding: None })
             }
-            Message::Read(read) => self.receive_read(from, None, read, context),
+            Message::Read(read) => self.receive_read(from, None, read, Default::default(), context),
+            Message::TimedRead(TimedRead { read, millis_left, holds_locks, is_repeat }) => {
+                let until = Some(context.now + Duration::from_millis(millis_left.into()));
+                self.receive_read(from, None, read, (Terms { until, holds_locks }, is_repeat), context)
+            }
             Message::Relayed(Relayed::Pass { to, read })
                 if from.is_visitor() && self.subscriber.topology().is_cold(to) =>
             {
@@ -817,7 +830,7 @@ impl<E: Engine> Node for Storage<E> {
             Message::Relayed(Relayed::Passed { from: asker, read })
                 if matches!(read.lookup, Lookup::Key(_)) =>
             {
-                self.receive_read(asker, Some(from), *read, context)
+                self.receive_read(asker, Some(from), *read, Default::default(), context)
             }
             Message::Relayed(Relayed::Return { to, reply }) if to.is_visitor() => {
                 context.send(to, Relayed::Returned { from, reply })
@@ -837,7 +850,9 @@ impl<E: Engine> Node for Storage<E> {
                 context.send(from, Admin::UnsavedSnapshots(unsaved as u64))
             }
             Message::GetLoad(question) => {
-                let load = self.load(question, context);
+                let (load, version) =
+                    (self.load(question, context), self.subscriber.topology().cluster_version);
+                self.pressure.tell_placement(from, version, context);
                 context.send(from, load)
             }
             Message::Tables(Tables::Measure(keys)) if self.subscription.is_some() => {
@@ -872,8 +887,14 @@ impl<E: Engine> Node for Storage<E> {
                     .send(from, ProbeReply { id, finding: Some(Finding::Room(self.room_after(snapshot))) });
             }
             Message::Probe(probe) => {
-                let asker =
-                    Asker { node: from, id: probe.id, era: probe.era, snapshot: probe.snapshot, relay: None };
+                let asker = Asker {
+                    node: from,
+                    id: probe.id,
+                    era: probe.era,
+                    snapshot: probe.snapshot,
+                    relay: None,
+                    terms: Terms::default(),
+                };
                 self.reader.receive(asker, Subject::Probe(probe.question));
             }
             Message::ReadReply(ReadReply { id, answer: Answer::Page(page) }) => {

@@ -14,6 +14,8 @@ pub struct Pressure {
     told: (Time, HashSet<NodeId>),
     /// Those who are to be told at the end of this turn.
     to_tell: Vec<NodeId>,
+    /// For how long it had been congested when placement last asked.
+    reported: Duration,
 }
 
 impl Pressure {
@@ -26,7 +28,15 @@ impl Pressure {
         }
     }
 
-    /// After they have been. The word then travels in the same packets as the answers.
+    /// Says so if it has been congested since placement last asked.
+    pub fn tell_placement(&mut self, placement: NodeId, version: ClusterVersion, context: &mut Context) {
+        let total = self.congestion.total;
+        if std::mem::replace(&mut self.reported, total) < total && version >= ClusterVersion::V11 {
+            context.send(placement, Congested);
+        }
+    }
+
+    /// After the reads have been served. The word then travels in the same packets as the answers.
     pub fn tell(&mut self, version: ClusterVersion, context: &mut Context) {
         if !self.congestion.is_standing() || version < ClusterVersion::V11 {
             return self.to_tell.clear();

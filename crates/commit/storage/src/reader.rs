@@ -4,6 +4,9 @@
 //! that version holds. Each turn answers a bounded part of what is short. Long scans then get one slice, and as many rows
 //! again as the short scans took, so neither kind starves the other or the stream. Long rows are rationed to each reader likewise. What is known to be bulk
 //! work is left to the [`Background`], and so is any read that has to wait for the disk, or to pass over many deleted rows.
+//! No read is begun once its time is over.
+
+mod queue;
 
 use crate::Config;
 use crate::background::{Background, Done, Work};
@@ -18,7 +21,8 @@ use bytes::Bytes;
 use protocol::message::probe::{Contents, Finding, ProbeReply, Question};
 use protocol::message::read::{Answer, Lookup, Page, ReadReply, Relayed, Scan};
 use protocol::message::row_log::ReadLog;
-use protocol::{ClusterVersion, Context, Epoch, Era, Key, KeyRange, NodeId, Time, limits, timing};
+use protocol::{ClusterVersion, Context, Epoch, Era, Key, KeyRange, KeySet, NodeId, Time, limits, timing};
+use queue::Queue;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
@@ -32,8 +36,9 @@ const HUGE_ANSWER_BYTES: usize = limits::BYTES_PER_TURN;
 const HUGE_ANSWER_TRAVELS: Duration = timing::MAX_DELAY;
 
 /// A turn serves this many reads, looks at this many rows for them, or sends the rations of this many readers. Then the
-/// stream has its turn.
+/// stream has its turn. Where so many reads would make a turn long, it serves fewer, down to the least.
 const READS_PER_TURN: usize = limits::BACKLOG;
+const LEAST_READS_PER_TURN: usize = READS_PER_TURN / 8;
 const ROWS_PER_TURN: usize = 2 * READS_PER_TURN;
 const RATIONS_PER_TURN: usize = 16;
 
@@ -62,24 +67,35 @@ impl Subject {
     }
 }
 
+/// Whether the keys that a lookup of rows begins with are among `keys`.
+fn begins_within(lookup: &Lookup, keys: &KeySet) -> bool {
+    match lookup {
+        Lookup::Key(key) => keys.around(key).is_some(),
+        Lookup::Scan(Scan { range, reverse, .. }) => {
+            let run = if *reverse { keys.leading_to(&range.end) } else { keys.around(&range.start) };
+            run.is_some() && !range.is_empty()
+        }
+        Lookup::Size(_) | Lookup::Departures(_) | Lookup::Writes(_) | Lookup::Merge(_) => false,
+    }
+}
+
 /// Whether `ahead` has reached a read's snapshot, and knows the keys that it begins with.
 fn is_answered_ahead(asker: Asker, subject: &Subject, ahead: Option<&Ahead>) -> bool {
     let Some(Ahead { known, .. }) = ahead.filter(|ahead| asker.snapshot <= ahead.through) else {
         return false;
     };
-    match subject {
-        Subject::Read(Lookup::Key(key)) => known.around(key).is_some(),
-        Subject::Read(Lookup::Scan(Scan { range, reverse, .. })) => {
-            let run = if *reverse { known.leading_to(&range.end) } else { known.around(&range.start) };
-            run.is_some() && !range.is_empty()
-        }
-        Subject::Read(Lookup::Size(_) | Lookup::Departures(_) | Lookup::Writes(_) | Lookup::Merge(_))
-        | Subject::Probe(_) => false,
-    }
+    matches!(subject, Subject::Read(lookup) if begins_within(lookup, known))
+}
+
+/// What only a [`TimedRead`](protocol::message::read::TimedRead) tells.
+#[derive(Clone, Copy, Default)]
+pub struct Terms {
+    pub until: Option<Time>,
+    pub holds_locks: bool,
 }
 
 /// Who asked, and about when.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 pub struct Asker {
     pub node: NodeId,
     pub id: u64,
@@ -87,6 +103,15 @@ pub struct Asker {
     pub snapshot: Epoch,
     /// The store that has passed on its lookup of one key.
     pub relay: Option<NodeId>,
+    pub terms: Terms,
+}
+
+/// A question that is asked again has other terms, and is still the same.
+impl PartialEq for Asker {
+    fn eq(&self, other: &Asker) -> bool {
+        let question = |it: &Asker| (it.node, it.id, it.era, it.snapshot, it.relay);
+        question(self) == question(other)
+    }
 }
 
 impl Asker {
@@ -165,9 +190,12 @@ pub struct Reader {
     config: Config,
     /// What came in this turn.
     arrived: Vec<(Asker, Subject)>,
-    /// What is ready to be served, oldest first, each until when. One that is overdue, or has too many behind it, is
-    /// shed. So a crowd leaves no work behind, and keeps no turn from ending.
-    ready: VecDeque<(Time, Asker, Subject)>,
+    /// What is ready to be served. One whose time is over, or that has too many behind it, is shed. So a crowd leaves no
+    /// work behind, and keeps no turn from ending.
+    ready: Queue<Subject>,
+    /// How many of those a turn may serve, and how many the last one has.
+    quota: usize,
+    served: usize,
     /// The bytes of all long answers of this turn.
     turn_bytes: usize,
     /// The rows that short scans have looked at in this turn.
@@ -185,9 +213,9 @@ pub struct Reader {
     background: Background,
     /// Short reads that other threads are making from the disk.
     disk_reads: Background,
-    /// Those that wait to be among them, oldest first, each until when. When there are too many, more are shed.
+    /// Those that wait to be among them. When there are too many, more are shed.
     /// The node's own thread must not make them, or a disk that is behind would make each turn longer than the last.
-    disk_queue: VecDeque<(Time, Asker, DiskRead)>,
+    disk_queue: Queue<DiskRead>,
     /// The bytes of this turn's long answers. A gateway and a snapshot stand for a transaction.
     rations_used: BTreeMap<(NodeId, Epoch), usize>,
     /// For no more readers than there may be reads from the disk.
@@ -205,9 +233,10 @@ impl Reader {
         let (arrived, waiting, long_scans, rations_used, huge_answers, counters) = Default::default();
         Reader {
             lender: Lender::new(&config),
-            config,
             arrived,
-            ready: VecDeque::new(),
+            ready: Queue::new(config.most_lag),
+            quota: READS_PER_TURN,
+            served: 0,
             turn_bytes: 0,
             turn_rows: 0,
             waiting,
@@ -218,12 +247,13 @@ impl Reader {
             bulk_scans: VecDeque::new(),
             background: Background::default(),
             disk_reads: Background::default(),
-            disk_queue: VecDeque::new(),
+            disk_queue: Queue::new(config.most_lag),
             long_reads: BTreeMap::new(),
             rations_used,
             huge_answers,
             cluster_version: ClusterVersion::OLDEST,
             counters,
+            config,
         }
     }
 
@@ -252,8 +282,22 @@ impl Reader {
 
     /// For how long the first of the reads that could be answered has waited for this thread, or for one that reads the disk.
     pub fn wait_for_threads(&self, now: Time) -> Duration {
-        let firsts = [self.ready.front().map(|it| it.0), self.disk_queue.front().map(|it| it.0)];
-        now + self.config.most_lag - firsts.into_iter().flatten().min().unwrap_or(Time::NEVER)
+        self.ready.longest_wait(now).max(self.disk_queue.longest_wait(now))
+    }
+
+    /// Fits the next turn's reads to what the last one's took. That differs a hundredfold, with the cache and the machine's load.
+    pub fn fit_quota(&mut self, last_turn: Duration) {
+        if last_turn >= timing::LONG_WAIT {
+            let fitting = self.served as f64 * timing::LONG_WAIT.div_duration_f64(last_turn);
+            self.quota = (fitting as usize).max(LEAST_READS_PER_TURN);
+        } else if last_turn < timing::LONG_WAIT / 2 {
+            self.quota = (2 * self.quota).min(READS_PER_TURN);
+        }
+    }
+
+    /// So much of `whole` as the last turn's reads have used of that turn.
+    pub fn in_proportion(&self, whole: usize) -> usize {
+        if self.ready.is_empty() { whole * self.served / self.quota } else { whole }
     }
 
     /// Those whose requests have come in this turn.
@@ -300,8 +344,7 @@ impl Reader {
             self.waiting_count -= first.get().requests.len();
             due.extend(first.remove().requests);
         }
-        let until = now + self.config.most_lag;
-        self.ready.extend(due.drain(..).map(|(asker, subject)| (until, asker, subject)));
+        due.drain(..).for_each(|(asker, subject)| self.ready.push(asker, subject, now));
         self.arrived = due;
         self.serve_ready(store, context)?;
         self.tend_disk_reads(store, context)?;
@@ -311,35 +354,38 @@ impl Reader {
         self.tend_bulk_scans(store, context)?;
         let expiry =
             self.waiting.first_key_value().map_or(for_loans, |(_, first)| first.until.min(for_loans));
-        let expiry = self.disk_queue.front().map_or(expiry, |(until, ..)| expiry.min(*until));
+        let expiry = expiry.min(self.disk_queue.next_expiry());
         let may_read =
             !self.disk_queue.is_empty() && self.disk_reads.running().len() < self.config.most_disk_reads;
         Ok(if self.long_scans.is_empty() && self.ready.is_empty() && !may_read { expiry } else { now })
     }
 
     fn serve_ready<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
-        let (mut served, most_bytes) = (0, RATIONS_PER_TURN * self.config.reader_bytes_per_turn);
-        (self.turn_bytes, self.turn_rows) = (0, 0);
-        while let Some((until, ..)) = self.ready.front() {
-            let is_stale = *until <= context.now || self.ready.len() > limits::LONG_QUEUE;
-            let is_spent =
-                served == READS_PER_TURN || self.turn_rows >= ROWS_PER_TURN || self.turn_bytes >= most_bytes;
-            if !is_stale && is_spent {
-                break;
-            }
-            if !is_stale && served.is_multiple_of(WARMED_KEYS) {
-                store.index.warm(self.ready.iter().take(WARMED_KEYS).filter_map(|(.., it)| it.first_rows()));
-            }
-            match self.ready.pop_front().expect("it has a front") {
-                (_, asker, Subject::Read(_)) if is_stale => self.shed(asker, context),
-                (_, asker, Subject::Probe(_)) if is_stale => asker.tell(None, context),
-                (_, asker, subject) => {
-                    served += 1;
+        let most_bytes = RATIONS_PER_TURN * self.config.reader_bytes_per_turn;
+        (self.served, self.turn_bytes, self.turn_rows) = (0, 0, 0);
+        loop {
+            let is_too_long = self.ready.len() > limits::LONG_QUEUE;
+            match if is_too_long { self.ready.pop() } else { self.ready.pop_expired(context.now) } {
+                Some((asker, Subject::Read(_))) => self.shed(asker, context),
+                Some((asker, Subject::Probe(_))) => asker.tell(None, context),
+                None if self.served == self.quota
+                    || self.turn_rows >= ROWS_PER_TURN
+                    || self.turn_bytes >= most_bytes =>
+                {
+                    return Ok(());
+                }
+                None => {
+                    if self.served.is_multiple_of(WARMED_KEYS) {
+                        store
+                            .index
+                            .warm(self.ready.upcoming().take(WARMED_KEYS).filter_map(Subject::first_rows));
+                    }
+                    let Some((asker, subject)) = self.ready.pop() else { return Ok(()) };
+                    self.served += 1;
                     self.serve(asker, subject, store, context)?;
                 }
             }
         }
-        Ok(())
     }
 
     fn has_had_huge_answer(&self, asker: Asker) -> bool {
@@ -415,7 +461,9 @@ impl Reader {
             (Subject::Read(_), None) if asker.snapshot < store.lost_before() => {
                 self.call_too_old(asker, context)
             }
-            (Subject::Read(_), _) => self.refuse(asker, store.applied(), context),
+            (Subject::Read(lookup), _) => {
+                self.refuse(asker, begins_within(&lookup, store.held()), store, context)
+            }
             (Subject::Probe(Question::Contents(keys)), Some(_)) => {
                 let cursor = Cursor::new(Scan::whole(keys), Sink::Checksum(Contents::default()));
                 self.start_scan(asker, cursor, store, context)?;
@@ -509,7 +557,7 @@ impl Reader {
             }
         } else if self.disk_reads.running().len() >= self.config.most_disk_reads {
             match self.disk_queue.len() < self.config.most_queued_disk_reads {
-                true => self.disk_queue.push_back((context.now + self.config.most_lag, asker, read)),
+                true => self.disk_queue.push(asker, read, context.now),
                 false => self.shed(asker, context),
             }
         } else if !self.is_under_way(asker) {
@@ -530,20 +578,25 @@ impl Reader {
 
     /// Answers the reads that have come back from the disk, and starts as many of those that wait.
     fn tend_disk_reads<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
-        while let Some((_, asker, _)) = self.disk_queue.pop_front_if(|(until, ..)| *until <= context.now) {
-            self.shed(asker, context);
-        }
+        self.shed_expired_disk_reads(context);
         self.finish_disk_reads(store, context)?;
         // Those that find their rows in memory by now take no thread.
         let mut budget = 0..READS_PER_TURN;
         while self.disk_reads.running().len() < self.config.most_disk_reads
             && budget.next().is_some()
-            && let Some((_, asker, read)) = self.disk_queue.pop_front()
+            && let Some((asker, read)) = self.disk_queue.pop()
         {
             self.resume(asker, read, store, context)?;
             self.finish_disk_reads(store, context)?;
+            self.shed_expired_disk_reads(context);
         }
         Ok(())
+    }
+
+    fn shed_expired_disk_reads(&mut self, context: &mut Context) {
+        while let Some((asker, _)) = self.disk_queue.pop_expired(context.now) {
+            self.shed(asker, context);
+        }
     }
 
     fn resume<E: Engine>(
@@ -656,9 +709,18 @@ impl Reader {
         asker.answer(if knows_busy { Answer::Busy } else { Answer::Elsewhere }, context);
     }
 
-    /// For lack of the keys or of the version. A snapshot within the retention may still be read at another replica, or here at a later try.
-    fn refuse(&mut self, asker: Asker, applied: Epoch, context: &mut Context) {
-        if asker.snapshot < applied.before(self.config.retention) {
+    /// For lack of the keys or of the version. A snapshot within the retention may still be read here at a later try, unless
+    /// this store `has_keys_now`, and so has got them only since.
+    fn refuse<E: Engine>(
+        &mut self,
+        asker: Asker,
+        has_keys_now: bool,
+        store: &Store<E>,
+        context: &mut Context,
+    ) {
+        let applied = store.applied();
+        if asker.snapshot < applied.before(self.config.retention) || has_keys_now && asker.snapshot < applied
+        {
             self.call_too_old(asker, context);
         } else {
             self.counters.elsewhere += 1;
@@ -666,9 +728,17 @@ impl Reader {
         }
     }
 
-    fn refuse_scan(&mut self, asker: Asker, cursor: &Cursor, applied: Epoch, context: &mut Context) {
+    fn refuse_scan<E: Engine>(
+        &mut self,
+        asker: Asker,
+        cursor: &Cursor,
+        store: &Store<E>,
+        context: &mut Context,
+    ) {
         match cursor.sink {
-            Sink::Rows(_) | Sink::Reduced(_) => self.refuse(asker, applied, context),
+            Sink::Rows(_) | Sink::Reduced(_) => {
+                self.refuse(asker, cursor.next_keys(store.held()).is_some(), store, context)
+            }
             Sink::Checksum(_) => asker.tell(None, context),
         }
     }
@@ -687,7 +757,7 @@ impl Reader {
         let is_held =
             store.rows_at(asker.snapshot).is_some_and(|version| cursor.next_keys(version.held).is_some());
         if !is_held && cursor.rest().is_some() {
-            self.refuse_scan(asker, &cursor, store.applied(), context);
+            self.refuse_scan(asker, &cursor, store, context);
         } else if is_held && self.has_room_for_long_scan() && cursor.is_bulk() {
             self.counters.long_scans += 1;
             self.bulk_scans.push_back(LongScan { asker, cursor, due: context.now + LONG_SCAN_WAIT });
@@ -722,7 +792,7 @@ impl Reader {
                 self.bulk_scans.push_back(LongScan { asker, cursor, due });
             }
             (Some(_), Some(_)) if !matches!(cursor.sink, Sink::Checksum(_)) => self.shed(asker, context),
-            (_, Some(_)) => self.refuse_scan(asker, &cursor, store.applied(), context),
+            (_, Some(_)) => self.refuse_scan(asker, &cursor, store, context),
             (Some(_), None) if self.has_room_for_long_scan() => {
                 self.counters.long_scans += u64::from(!std::mem::replace(&mut cursor.is_long, true));
                 self.long_scans.push_back(LongScan { asker, cursor, due });
@@ -784,10 +854,14 @@ impl Reader {
             && self.background.running().len() < 2 * store.engine.background_threads()
         {
             let LongScan { asker, cursor, due } = self.bulk_scans.pop_front().expect("it is not empty");
+            if asker.terms.until.is_some_and(|until| until <= context.now) {
+                self.shed(asker, context);
+                continue;
+            }
             let view = store.rows_at(asker.snapshot);
             let Some(view) = view.filter(|view| cursor.next_keys(view.held).is_some()) else {
                 // Its version or its keys went away while it waited.
-                self.refuse_scan(asker, &cursor, store.applied(), context);
+                self.refuse_scan(asker, &cursor, store, context);
                 continue;
             };
             let Config { page_rows, page_bytes: bytes, long_scan_rows_per_turn, .. } = self.config;

@@ -216,6 +216,7 @@ impl Node for Placement {
                 update.apply(&self.topology).into_iter().for_each(|topology| self.topology = topology);
             }
             Message::Tables(answer) => self.history.census.hear(answer),
+            Message::Congested(_) => self.survey.iter_mut().for_each(|it| it.hear_of_congestion(from)),
             Message::Load(load) => {
                 self.reads = self.reads.saturating_add(load.reads_per_second);
                 if let Some(survey) = &mut self.survey {

@@ -30,6 +30,8 @@ struct Contact {
     process_nonce: Option<u64>,
     /// Its last [`Report::CRASHES`]. Only its supervisor can tell a crash from a planned restart.
     crashes: u64,
+    /// A store has said in this round that reads keep waiting for it.
+    is_congested: bool,
     /// It answers, but its disk does not.
     disk_hangs: bool,
     /// How long its log's syncs have lately taken, in microseconds.
@@ -85,7 +87,7 @@ impl Survey {
     /// To be called after a plan, and not before the next round's questions. A node that is so hot
     /// that it always answers late is then still heard, a round behind.
     pub fn forget_answers(&mut self) {
-        self.contacts.values_mut().for_each(|contact| contact.word = None);
+        self.contacts.values_mut().for_each(|contact| (contact.word, contact.is_congested) = (None, false));
     }
 
     /// For when the host gains or loses the lead. A follower asks storage other questions, and may miss topologies.
@@ -123,6 +125,14 @@ impl Survey {
             contact.process_nonce.replace(load.process_nonce).is_some_and(|it| it != load.process_nonce);
         contact.word = Some(Word::Load(load));
         has_restarted || contact.crashes > 0
+    }
+
+    pub fn hear_of_congestion(&mut self, node: NodeId) {
+        self.contacts.get_mut(&node).into_iter().for_each(|contact| contact.is_congested = true);
+    }
+
+    pub fn is_congested(&self, node: NodeId) -> bool {
+        self.contacts.get(&node).is_some_and(|contact| contact.is_congested)
     }
 
     /// Returns whether the round can be trusted. If most machines are silent, the fault is likelier

@@ -80,6 +80,7 @@ fn is_a_question(message: &Message) -> bool {
             | Message::ToSequencer(ToSequencer::GetCuts { .. })
             | Message::ToRouter(ToRouter::Subscribe(_))
             | Message::Read(_)
+            | Message::TimedRead(_)
             | Message::Probe(_)
     )
 }

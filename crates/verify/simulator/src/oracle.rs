@@ -202,7 +202,7 @@ impl Oracle {
             Message::Relayed(Relayed::Returned { from, reply }) => {
                 self.check_answer(*from, &self.reads[&(to, reply.id)], &reply.answer)
             }
-            Message::Read(read) => _ = self.reads.insert((from, read.id), read.clone()),
+            _ if let Some(read) = message.read() => _ = self.reads.insert((from, read.id), read.clone()),
             Message::ReadReply(reply) => self.check_answer(from, &self.reads[&(to, reply.id)], &reply.answer),
             _ => {}
         }

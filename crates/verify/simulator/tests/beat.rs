@@ -198,7 +198,7 @@ fn read_beside_a_writer(cluster: &mut Cluster, readers: &str, writer: &str) -> R
 fn readers_and_writers_of_one_gateway_read_different_replicas() {
     let mut cluster = Cluster::start_with_gateways(12, 3, |_| {});
     read_beside_a_writer(&mut cluster, "gateway10", "gateway10");
-    let mut lookups = links(&mut cluster, |it| matches!(it, Message::Read(_)));
+    let mut lookups = links(&mut cluster, |it| it.read().is_some());
     // The rest are probes.
     lookups.retain(|_, count| *count > 4);
     let replicas = cluster.topology().ranges.get(&[0]).1.replicas.clone();

@@ -1,7 +1,7 @@
 //! When a part is full it is sent less, and whoever waits for something else takes nobody's place.
 
 use bytes::Bytes;
-use futures_util::future::{join, join_all};
+use futures_util::future::{join, join_all, select};
 use protocol::row::Columns;
 use protocol::{ClusterVersion, Key, Node, NodeId, Role, TableId};
 use simulator::Cluster;
@@ -39,6 +39,10 @@ fn slow_down(cluster: &mut Cluster, stores: &[NodeId], cost: Duration) {
 
 fn total(threads: &[Database], name: &str) -> u64 {
     threads.iter().map(|thread| thread.report().metric(name).unwrap()).sum()
+}
+
+fn metric(cluster: &Cluster, node: NodeId, name: &str) -> u64 {
+    cluster.world.report(node).unwrap().metric(name).unwrap()
 }
 
 /// What a crowd has got from storage.
@@ -207,13 +211,83 @@ fn an_old_snapshot_outlasts_an_overload() {
     reader.read_patiently();
     cluster.block_on(reader.snapshot()).unwrap();
     cluster.block_on(clock.sleep(4 * SECOND));
-    slow_down(&mut cluster, &replicas(&database, FIRST), Duration::from_micros(600));
+    slow_down(&mut cluster, &replicas(&database, FIRST), Duration::from_micros(1_200));
     let keys = Vec::from_iter((0..6_000).map(|number| key(FIRST, number)));
     let answers = cluster.block_on(join_all(keys.chunks(100).map(|keys| reader.get(keys, Columns::ALL))));
     assert!(answers.iter().all(Result::is_ok), "{:?}", answers.iter().find(|it| it.is_err()));
-    let metric = |store, name| cluster.world.report(store).unwrap().metric(name).unwrap();
     for store in replicas(&database, FIRST) {
-        assert!(metric(store, "storage_reads_shed_total") > 0, "{store} was not overloaded");
-        assert_eq!(metric(store, "storage_reads_too_old_total"), 0);
+        assert!(metric(&cluster, store, "storage_reads_shed_total") > 0, "{store} was not overloaded");
+        assert_eq!(metric(&cluster, store, "storage_reads_too_old_total"), 0);
     }
+}
+
+/// Has a reader ask for 6,000 rows at once, of stores that take a millisecond for each, and lets a tenth of a second pass.
+fn bury<'a>(cluster: &mut Cluster, database: &Database, reader: &'a Transaction) -> impl Future + use<'a> {
+    cluster.block_on(reader.snapshot()).unwrap();
+    slow_down(cluster, &replicas(database, FIRST), Duration::from_millis(1));
+    let mut crowd =
+        Box::pin(join_all((0..6_000).map(async |it| reader.get(&[key(FIRST, it)], Columns::ALL).await)));
+    cluster.block_on(select(&mut crowd, Box::pin(cluster.clock().sleep(SECOND / 10))));
+    crowd
+}
+
+#[test]
+fn no_read_is_served_once_its_time_is_over() {
+    let mut cluster = Cluster::start();
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    let reader = begin(&database, Class::Reader);
+    cluster.block_on(reader.snapshot()).unwrap();
+    reader.count_wait(reader.time_left() - SECOND / 5);
+    let crowd = bury(&mut cluster, &database, &reader);
+    cluster.block_on(join(crowd, clock.sleep(3 * SECOND)));
+    // A store's first turn begins in time.
+    let shed =
+        replicas(&database, FIRST).into_iter().map(|it| metric(&cluster, it, "storage_reads_shed_total"));
+    assert!(shed.sum::<u64>() >= 6_000 - 3 * 1_024);
+    let counts = replicas(&database, FIRST)
+        .into_iter()
+        .map(|it| metric(&cluster, it, "storage_congested_microseconds_total"));
+    assert!(counts.sum::<u64>() < 100_000, "they went on working");
+}
+
+#[test]
+fn a_holder_of_locks_passes_a_crowd_of_readers() {
+    let mut cluster = Cluster::start();
+    let (database, other, clock) = (cluster.add_gateway(), cluster.add_gateway(), cluster.clock());
+    let (reader, holder) = (begin(&database, Class::Reader), begin(&other, Class::Writer));
+    cluster.block_on(holder.lock(&[key(1, 0)], LockMode::Write, Wait::Forever)).unwrap();
+    cluster.block_on(reader.snapshot()).unwrap();
+    slow_down(&mut cluster, &replicas(&database, FIRST), Duration::from_micros(200));
+    let crowd = join_all((0..6_000).map(async |it| reader.get(&[key(FIRST, it)], Columns::ALL).await));
+    let checkout = async {
+        clock.sleep(SECOND / 20).await;
+        holder.get(&[key(1, 1)], Columns::ALL).await.unwrap();
+        clock.now()
+    };
+    let began = clock.now();
+    let (_, ended) = cluster.block_on(join(crowd, checkout));
+    // The first turn takes 200 ms, and all of the crowd twice that.
+    assert!(ended - began < Duration::from_millis(300), "it took {:?}", ended - began);
+}
+
+#[test]
+fn reads_do_not_starve_the_stream() {
+    let (mut cluster, threads) = short_of_time(Cluster::start());
+    let clock = cluster.clock();
+    cluster.add_thread(&cluster.machine_of(replicas(&threads[0], FIRST)[0]).unwrap(), |database| {
+        let (database, clock) = (database.clone(), clock.clone());
+        // 1 MB a second.
+        let writer = async move {
+            for number in 0.. {
+                let transaction = database.begin(Isolation::Snapshot);
+                transaction.put(key(1, number % 100), vec![0; 10_000].into()).unwrap();
+                let _ = join(transaction.commit(), clock.sleep(SECOND / 100)).await;
+            }
+        };
+        vec![Box::pin(writer) as _]
+    });
+    browse(&mut cluster, &threads, 1_000, SECOND);
+    let served = browse(&mut cluster, &threads, 1_000, 4 * SECOND);
+    assert!(served.reads_per_second > 0.85 * 6_000.0, "{served:?}");
+    assert!(served.mean_lookup < Duration::from_millis(70), "{served:?}");
 }

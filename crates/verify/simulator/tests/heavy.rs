@@ -160,7 +160,7 @@ fn a_crowds_lookups_wait_in_the_gateway_and_go_with_their_readers() {
     let asked = Rc::new(std::cell::RefCell::new(BTreeSet::new()));
     let heard = asked.clone();
     cluster.world.wiretap = Box::new(move |_, _, message| {
-        if let Message::Read(read) = message {
+        if let Some(read) = message.read() {
             heard.borrow_mut().insert(read.id);
         }
     });

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures_util::future::{Either, join, select};
 use protocol::codec::{self, MAX_ROW_BYTES};
 use protocol::row::{self, Cell, Columns};
-use protocol::{Key, Message, Node, Role, TableId};
+use protocol::{Key, Node, Role, TableId};
 use simulator::Cluster;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -84,7 +84,7 @@ fn a_write_waits_for_storage_longer_than_a_query_and_seldom_asks_again() {
     insert.expect_writes();
     let mut times_sent = BTreeMap::<u64, u32>::new();
     cluster.world.wiretap = Box::new(move |_, _, message| {
-        if let Message::Read(read) = message {
+        if let Some(read) = message.read() {
             let times = times_sent.entry(read.id).or_default();
             *times += 1;
             assert!(*times <= 20, "one lookup is sent {times} times to three replicas");

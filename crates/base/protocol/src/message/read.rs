@@ -20,6 +20,18 @@ pub struct Read {
     pub lookup: Lookup,
 }
 
+/// A client's read, with what a store that is short of time needs to choose among many. From version 11.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TimedRead {
+    pub read: Read,
+    /// Once it has waited this long, nobody wants its answer.
+    pub millis_left: u16,
+    /// Its transaction may be holding up others.
+    pub holds_locks: bool,
+    /// Another replica may have it too, so it is no sign of demand.
+    pub is_repeat: bool,
+}
+
 /// The four legs of a read that goes to a cold store by way of a hot one. An answer that is long does not come this way, and
 /// is [`Answer::AskAgain`] instead. From version 10 on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -196,7 +208,8 @@ pub enum Answer {
     Busy,
 }
 
-/// Requests keep waiting for this store. It says so again and again, to all whom it hears from or answers. From version 11.
+/// Requests keep waiting for this store. It says so again and again, to all whom it hears from or answers.
+/// Placement is told with the [load](super::load::Load), if that has been so since it last asked. From version 11.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Congested;
 

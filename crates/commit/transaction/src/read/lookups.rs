@@ -20,10 +20,10 @@ use crate::stopwatch::Stopwatch;
 use crate::{Config, Error, Result};
 use congestion::Congestion;
 use flow::{RepeatBudget, ReplicaSelector};
-use protocol::message::read::{Answer, Lookup, Read, ReadReply, Relayed, Scan};
+use protocol::message::read::{Answer, Lookup, Read, ReadReply, Relayed, Scan, TimedRead};
 use protocol::{
-    Context, Epoch, HashMap, Key, KeyRange, NodeId, RangeId, RangeSpec, Role, Time, Timeline, Topology,
-    limits, timing,
+    ClusterVersion, Context, Epoch, HashMap, Key, KeyRange, Message, NodeId, RangeId, RangeSpec, Role, Time,
+    Timeline, Topology, limits, timing,
 };
 use rand::Rng;
 use smallvec::SmallVec;
@@ -161,10 +161,20 @@ impl Pending {
         (self.began, self.inflow_time_before) = (Some(now), self.inflow.borrow().time);
     }
 
-    fn is_late(&self, now: Time) -> bool {
+    fn time_left(&self, now: Time) -> Duration {
         let arriving = self.inflow.borrow().time - self.inflow_time_before;
         let excused = if self.keeps_breaking_off { Duration::ZERO } else { arriving };
-        self.began.is_some_and(|began| now - began >= self.timeout + excused)
+        (self.timeout + excused).saturating_sub(now - self.began.unwrap_or(now))
+    }
+
+    /// Puts `read` in the newest form that stores know.
+    fn with_terms(&self, read: Read, is_repeat: bool, topology: &Topology, now: Time) -> Message {
+        if topology.cluster_version < ClusterVersion::V11 {
+            return read.into();
+        }
+        // It is given up only at a review, and until then its answer is welcome.
+        let millis_left = (self.time_left(now) + timing::JITTER).as_millis().try_into().unwrap_or(u16::MAX);
+        TimedRead { read, millis_left, holds_locks: self.blocks_others, is_repeat }.into()
     }
 
     fn lose_bytes_of(&mut self, peer: NodeId, now: Time) {
@@ -394,7 +404,8 @@ impl Reads {
             self.reviews.push_back((context.now + config.hedge_after, id));
             read.asks.push(Ask::first(node, context.now));
             let (snapshot, lookup) = (read.snapshot, read.lookup.clone());
-            context.send(node, Read { id, era: topology.era(), timeline: self.timeline, snapshot, lookup });
+            let request = Read { id, era: topology.era(), timeline: self.timeline, snapshot, lookup };
+            context.send(node, read.with_terms(request, false, topology, context.now));
         } else if is_behind_others || !self.send_first(id, topology, config, context) {
             self.held.entry(range).or_default().push_back((give_up, id));
         }
@@ -468,7 +479,7 @@ impl Reads {
         match (read.is_foreseen && read.asks.is_empty()).then(|| self.relay_for(node, config, now)).flatten()
         {
             Some(relay) => context.send(relay, Relayed::Pass { to: node, read: Box::new(request) }),
-            None => context.send(node, request),
+            None => context.send(node, read.with_terms(request, need.is_some(), topology, now)),
         }
         self.selector.sent(node, id, now);
         self.slow_machines.note_request(node, now);

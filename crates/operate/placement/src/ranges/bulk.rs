@@ -85,7 +85,7 @@ pub fn even_out(draft: &mut Draft, history: &mut History) {
 /// Makes one move that brings `node` nearer to the mean. Returns false if there is none.
 fn trade(draft: &mut Draft, node: NodeId, history: &History) -> bool {
     let surplus = draft.replicas[&node].bulk - draft.mean_bulk;
-    if surplus.abs() < draft.mean_bulk * TOLERANCE / 2.0 || (surplus < 0.0 && !draft.has_room(node, 0.0)) {
+    if surplus.abs() < draft.mean_bulk * TOLERANCE / 2.0 || (surplus < 0.0 && !draft.welcomes(node, 0.0)) {
         return false;
     }
     // The most opposite partner comes first.
@@ -116,7 +116,7 @@ fn give(draft: &mut Draft, from: NodeId, to: NodeId) -> bool {
         let reads = taker.reads + piece.reads_each() * share;
         (portion.bulk > 0.0 && portion.bulk <= gap * 0.7)
             && (reads <= heat::warm_reads(draft) || piece.reads_each() * share <= giver.reads - taker.reads)
-            && draft.has_room(to, piece.size_bytes * share)
+            && draft.welcomes(to, piece.size_bytes * share)
             && !piece.safe.is_empty()
             && draft.may_move(portion.index, from, to)
     };

@@ -264,6 +264,11 @@ impl<'a> Draft<'a> {
         bytes < room_bytes && (copies == 0 || has_time)
     }
 
+    /// The same, for a copy that could as well wait. It would only add to the work of a node that is congested.
+    pub fn welcomes(&self, node: NodeId, size_bytes: f64) -> bool {
+        self.has_room(node, size_bytes) && !self.survey.is_congested(node)
+    }
+
     /// Whether a replica may be moved for the sake of balance, which never outweighs safety.
     pub fn may_move(&self, index: usize, from: NodeId, to: NodeId) -> bool {
         let crowding = self.crowding(index, Join { node: to, replaces: Some(from) });

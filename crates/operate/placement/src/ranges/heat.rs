@@ -147,8 +147,8 @@ fn can_do_without_one(piece: &Piece, sliver: f64) -> bool {
 fn coolest_for(draft: &Draft, index: usize, from: NodeId, reads: f64) -> Option<NodeId> {
     let limit = draft.replicas[&from].reads - 1.5 * reads;
     let cooler = draft.fit.iter().filter(|node| draft.replicas[node].reads < limit);
-    let has_room = |node: NodeId| draft.has_room(node, draft.pieces[index].size_bytes);
-    let able = cooler.filter(|node| has_room(**node) && draft.may_move(index, from, **node));
+    let welcomes = |node: NodeId| draft.welcomes(node, draft.pieces[index].size_bytes);
+    let able = cooler.filter(|node| welcomes(**node) && draft.may_move(index, from, **node));
     able.min_by_key(|node| draft.replicas[node].reads as u64).copied()
 }
 
@@ -163,7 +163,7 @@ fn move_to_coolest(draft: &mut Draft, index: usize, from: NodeId) -> bool {
         let (piece, replica) = (&draft.pieces[index], &draft.replicas[&node]);
         let gains = |from: &NodeId| replica.reads < draft.replicas[from].reads - 1.5 * reads;
         let leaver = piece.future().filter(gains).find(|from| draft.may_move(index, *from, node));
-        let is_able = replica.is_fit && draft.has_room(node, piece.size_bytes);
+        let is_able = replica.is_fit && draft.welcomes(node, piece.size_bytes);
         if leaver.is_some() && is_able && replica.reads + reads <= warm_reads(draft) {
             draft.start_copy(index, Join { node, replaces: leaver }, "moves_for_load");
         }
@@ -206,7 +206,7 @@ fn widen(draft: &mut Draft, index: usize) {
         if piece.future().count() >= wanted || draft.replicas[&node].reads > warm_reads(draft) {
             return;
         }
-        if draft.has_room(node, piece.size_bytes) && draft.crowding(index, join).is_some() {
+        if draft.welcomes(node, piece.size_bytes) && draft.crowding(index, join).is_some() {
             draft.start_copy(index, join, "replicas_added");
         }
     }

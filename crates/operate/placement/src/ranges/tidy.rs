@@ -104,7 +104,7 @@ fn move_in_with(draft: &mut Draft, index: usize, neighbour: usize, history: &His
     let margin = draft.mean_bulk * bulk::TOLERANCE / 2.0;
     let can_host = |node: &&NodeId| {
         let replica = &draft.replicas[node];
-        (replica.is_fit && !history.spares(**node) && draft.has_room(**node, piece.size_bytes))
+        (replica.is_fit && !history.spares(**node) && draft.welcomes(**node, piece.size_bytes))
             && (replica.bulk + bulk <= draft.mean_bulk + margin || bulk < margin / 64.0)
             && replica.reads + piece.reads_each() <= heat::warm_reads(draft)
     };

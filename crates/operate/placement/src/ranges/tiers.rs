@@ -65,7 +65,7 @@ fn move_to(draft: &mut Draft, index: usize, tier: Tier, anchor: Option<usize>) {
             return;
         }
         let leaver = strays().find(|from| draft.may_move(index, *from, node));
-        if leaver.is_some() && draft.has_room(node, size_bytes) {
+        if leaver.is_some() && draft.welcomes(node, size_bytes) {
             draft.start_copy(index, Join { node, replaces: leaver }, "moves_for_tiers");
         }
     }

@@ -62,6 +62,8 @@ pub struct Fleet {
     /// Of the reads. A tenth of it is of the event's inventory row, and the rest of 400 seat maps.
     pub hot_share: f64,
     pub silent: BTreeSet<String>,
+    /// Whether all stores say that they are congested.
+    pub is_congested: bool,
     pub copied_bytes: f64,
     /// Machines whose disks are down to their reserve.
     pub full: BTreeSet<String>,
@@ -280,6 +282,9 @@ impl Fleet {
             (context.now, self.tenth) = (context.now + Duration::from_millis(100), tenth);
             placement.tick(&mut context).unwrap();
             for (to, message) in std::mem::take(&mut context.outbox) {
+                if self.is_congested && matches!(message, Message::GetLoad(_)) {
+                    placement.receive(to, message::read::Congested.into(), &mut context);
+                }
                 if let Some(reply) = self.answers(to).then(|| self.answer(to, message, &mut loads)).flatten()
                 {
                     match self.overload.is_some_and(|limit| self.served.get(&to) > Some(&limit)) {

@@ -136,6 +136,24 @@ fn a_sale_on_a_large_history_moves_only_its_hot_keys() {
 }
 
 #[test]
+fn congested_stores_are_given_repairs_and_no_other_copies() {
+    let mut fleet = selling(12, 0, GB);
+    (fleet.reads_per_second, fleet.hot_share, fleet.is_congested) = (60_000.0, 0.25, true);
+    fleet.run(20);
+    assert_eq!(fleet.copied_bytes, 0.0, "{:?}", fleet.steps());
+    fleet.silent.insert("m4".into());
+    fleet.run(60);
+    let steps = fleet.steps();
+    assert!(
+        fleet.copied_bytes > 0.0 && steps.iter().all(|(step, _)| !step.contains("moves_for")),
+        "{steps:?}"
+    );
+    fleet.is_congested = false;
+    fleet.run(20);
+    assert!(fleet.steps().iter().any(|(step, _)| step.contains("moves_for_load")), "{:?}", fleet.steps());
+}
+
+#[test]
 fn a_pause_moves_nothing_however_often_it_comes() {
     let mut fleet = selling(12, 0, GB);
     for _ in 0..5 {

@@ -725,7 +725,7 @@ impl Tally {
                 *self.checkers.entry(from).or_default()[1].entry(kind).or_default() += 1;
                 "messages from checkers"
             }
-            Message::Read(_) => "lookups",
+            Message::Read(_) | Message::TimedRead(_) => "lookups",
             Message::Relayed(protocol::message::read::Relayed::Pass { .. }) => "relayed lookups",
             Message::ToRouter(ToRouter::GetSnapshot { .. }) => "requests to routers for snapshots",
             Message::FromRouter(FromRouter::Batch(_)) => "batches from routers",

@@ -53,7 +53,7 @@ impl Reads {
 
     fn review(&mut self, id: u64, topology: &Topology, config: &Config, context: &mut Context) {
         let (now, read) = (context.now, &self.pending[&id]);
-        if read.is_late(now) || read.is_abandoned() {
+        if read.time_left(now).is_zero() || read.is_abandoned() {
             self.finish(id, Err(STORAGE_IS_SLOW));
         } else if read.blocks_others && self.is_hopeless(read, topology, config, now) {
             self.finish(id, Err(NO_REPLICA_REMEMBERS));

@@ -201,9 +201,11 @@ fn count(
         // A probe is a scan of one key, and probes do not grow with the rate.
         let is_probe = |it: &Lookup| matches!(it, Lookup::Scan(Scan { range, .. }) if range.end == range.start.successor());
         let period = match message {
-            Message::Read(read) if is_probe(&read.lookup) => None,
-            Message::Read(_) if here >= buyers => Some(round(here).max(cycle)),
-            Message::Read(_) | Message::Relayed(Relayed::Pass { .. }) => Some(round(here)),
+            _ if message.read().is_some_and(|read| is_probe(&read.lookup)) => None,
+            Message::Read(_) | Message::TimedRead(_) if here >= buyers => Some(round(here).max(cycle)),
+            Message::Read(_) | Message::TimedRead(_) | Message::Relayed(Relayed::Pass { .. }) => {
+                Some(round(here))
+            }
             Message::Relayed(Relayed::Passed { .. }) => Some(timing::RELAYS_BEAT),
             _ => None,
         };
@@ -225,7 +227,7 @@ fn count(
         } else if from.is_visitor() {
             all.extend([(here, there, moment(round(here))), (there, here, moment(round(here)))]);
             lookups.entry(there).or_default()[usize::from(here >= buyers)] +=
-                u64::from(matches!(message, Message::Read(_)));
+                u64::from(message.read().is_some());
         } else if !to.is_visitor() || role(from) == Role::Router {
             all.insert((here, there, moment(PACED)));
         }
