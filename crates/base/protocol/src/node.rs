@@ -60,6 +60,8 @@ pub struct Context {
     pub last_turn: Duration,
     /// How much processor time its thread has used, as of a few milliseconds ago at most.
     pub processor_time: Duration,
+    /// For how long it has been ready to run, as of the same moment, and has had to wait for a processor.
+    pub processor_wait: Duration,
     pub random: SmallRng,
     /// Asks for a turn from outside one: a finished sync, say, or a client with work to send.
     pub waker: Waker,
@@ -78,6 +80,7 @@ impl Context {
             now: Time::ZERO,
             last_turn: Duration::ZERO,
             processor_time: Duration::ZERO,
+            processor_wait: Duration::ZERO,
             random,
             waker,
             outbox: Vec::new(),

@@ -6,6 +6,7 @@ use crate::link::{Event, Network};
 use crate::listener::{listen, register};
 use crate::mailbox::Mailbox;
 use crate::ring::{Bell, RingStream, Urgency};
+use crate::run_queue::RunQueue;
 use crate::tasks::wake_after_sockets;
 use crate::transport::Stream;
 use crate::{Access, Call, Route, SwitchAddress, lateness, machine, metrics};
@@ -144,6 +145,7 @@ async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fa
         due: Time::NEVER,
         recovered: Time::ZERO,
         next_accounting: Time::ZERO,
+        run_queue: RunQueue::of_this_thread(),
         stop_by: None,
     };
     poll_fn(|task| {
@@ -171,6 +173,7 @@ struct Driver<N> {
     due: Time,
     recovered: Time,
     next_accounting: Time,
+    run_queue: RunQueue,
     /// Set once an operator has asked for the process to end.
     stop_by: Option<Time>,
 }
@@ -188,6 +191,7 @@ impl<N: Node> Driver<N> {
             self.next_accounting = self.context.now + ACCOUNTING_INTERVAL;
             let used = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
             self.context.processor_time = used.try_into().unwrap_or_default();
+            self.context.processor_wait = self.run_queue.total_wait().unwrap_or_default();
         }
         // After a stall, what arrived during it is read before any peer is judged silent.
         if self.context.now - std::mem::replace(&mut self.due, Time::NEVER) > STALL_TIME {

@@ -31,6 +31,7 @@ mod pledge;
 mod protocols;
 mod resolver;
 mod ring;
+mod run_queue;
 mod security;
 pub mod silence;
 mod stalls;

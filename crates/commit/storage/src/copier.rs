@@ -173,7 +173,9 @@ pub struct Copier<E: Engine> {
     throttle: TokenBucket,
     /// How long the next page may take. It doubles whenever one is late, since a page may be a very long row.
     timeout: Duration,
-    /// Nothing is asked before this, because nobody could help.
+    /// After each question: see [`crate::pace`].
+    pub rest: Duration,
+    /// Nothing is asked before this, because nobody could help, or for the sake of clients.
     paused_until: Time,
     /// There was nothing more to ask for, and no request has ended since.
     is_idle: bool,
@@ -198,6 +200,7 @@ impl<E: Engine> Copier<E> {
             last_id: None,
             forgotten: KeySet::default(),
             paged_bytes: HashMap::default(),
+            rest: Duration::ZERO,
             paused_until: Time::ZERO,
             is_idle: false,
             copied_bytes: 0,
@@ -515,6 +518,7 @@ impl<E: Engine> Copier<E> {
         let id = self.last_id.unwrap_or_else(|| context.random.random::<u64>() >> 1) + 1;
         self.last_id = Some(id);
         self.selector.sent(peer, id, context.now);
+        self.paused_until = self.paused_until.max(context.now + self.rest);
         id
     }
 

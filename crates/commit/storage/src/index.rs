@@ -107,6 +107,7 @@ impl<S> Index<S> {
     pub fn open(&mut self, snapshot: S, stamp: Stamp) {
         assert!(self.base.is_none(), "an index is opened twice");
         self.set_base(snapshot);
+        self.cache.note_cold(&Key::start(), stamp);
         (self.flushed, self.committed, self.now) = (stamp, stamp, stamp.next());
     }
 
@@ -199,6 +200,9 @@ impl<S> Index<S> {
         let mut entry =
             Entry { key, stamp, link: Link::NONE, value: row.as_deref().map_or(Value::Deleted, Value::Row) };
         self.flushes.note_write(stamp, entry.size_bytes() + long_row.as_ref().map_or(0, Bytes::len));
+        if caching == Caching::Bypass && key < &Key::end()[..] {
+            self.cache.note_cold(key, stamp);
+        }
         let is_apart = long_row.is_some() || (caching == Caching::Bypass && row.is_some());
         let stored_bytes =
             |it: &Entry| if let Value::Row(row) = it.value { key.len() + row.len() } else { 0 };

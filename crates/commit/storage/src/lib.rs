@@ -30,6 +30,7 @@ mod log_copier;
 mod long_rows;
 mod merge;
 mod node;
+mod pace;
 mod pressure;
 mod quarantine;
 mod reader;

@@ -8,6 +8,7 @@ use crate::flusher::Flusher;
 use crate::load;
 use crate::log_copier::LogCopier;
 use crate::long_rows::{Fetched, LongRows};
+use crate::pace::Pace;
 use crate::pressure::Pressure;
 use crate::quarantine::{Quarantine, Step};
 use crate::reader::{Asker, Reader, Subject, Terms};
@@ -97,6 +98,7 @@ pub struct Storage<E: Engine> {
     store: Store<E>,
     reader: Reader,
     pressure: Pressure,
+    pace: Pace,
     relay: Relay,
     copier: Copier<E>,
     log_copier: LogCopier,
@@ -147,6 +149,7 @@ impl<E: Engine> Storage<E> {
             trimmer: Trimmer::default(),
             reader: Reader::new(config.clone()),
             pressure: Pressure::default(),
+            pace: Pace::default(),
             relay: Relay::default(),
             copier: Copier::new(config.clone()),
             log_copier: LogCopier::new(&config),
@@ -190,14 +193,15 @@ impl<E: Engine> Storage<E> {
         let writes = stream.min(self.copy(context)?).min(arrivals);
         self.look_further_ahead()?;
         let reads = self.serve_reads(stream <= context.now, context)?.min(self.relay.tick(context));
-        self.store.learn_from_reads()?;
+        self.pace.review(self.subscriber.topology(), context);
+        self.store.learn_from_reads(&self.pace, context)?;
         self.store.index.evict();
         let has_more_to_sweep = self.store.index.sweep(self.config.swept_blocks_per_turn);
+        let warming = if has_more_to_sweep { context.now } else { self.store.warm_up(&self.pace, context) };
         let flush = self.flush(context)?;
         self.tend_disk(context);
         self.take_stock(context.now);
-        let wake = writes.min(reads).min(flush).min(self.tend_quarantine(context)?);
-        Ok(if has_more_to_sweep { context.now } else { wake })
+        Ok(writes.min(reads).min(flush).min(warming).min(self.tend_quarantine(context)?))
     }
 
     fn serve_reads(&mut self, has_more_to_apply: bool, context: &mut Context) -> Result<Time> {
@@ -215,6 +219,9 @@ impl<E: Engine> Storage<E> {
         reader.cluster_version = version;
         let wake = reader.tick(&self.store, context)?;
         self.pressure.tell(version, context);
+        if self.pressure.congestion.is_standing() {
+            self.pace.note_congestion();
+        }
         Ok(wake)
     }
 
@@ -226,6 +233,7 @@ impl<E: Engine> Storage<E> {
             return Ok(Time::NEVER);
         }
         let commits = self.store.commits();
+        self.copier.rest = self.pace.rest_of_copies(context.now);
         // The disk may be too small for two stores. Then the copy waits until the one that was set aside can go.
         let copy = match self.store.engine.has_set_aside() && self.room_bytes() == Some(0) {
             true => Time::NEVER,
@@ -799,6 +807,7 @@ impl<E: Engine> Storage<E> {
         if node.is_visitor() && !is_repeat {
             self.meter.count(|| load::span(&lookup), &mut context.random);
             self.log_copier.has_readers = true;
+            self.pace.note_client(context.now);
         }
         self.newest_known = self.newest_known.max(snapshot);
         self.reader.receive(asker, Subject::Read(lookup));
@@ -899,6 +908,11 @@ impl<E: Engine> Node for Storage<E> {
             }
             Message::ReadReply(ReadReply { id, answer: Answer::Page(page) }) => {
                 self.copier.receive(id, Some(Delivery::Rows(page)), context.now);
+            }
+            Message::Congested(_) => {
+                // The peer's clients count, even if we have none yet.
+                self.pace.note_client(context.now);
+                self.pace.note_congestion();
             }
             Message::ReadReply(refusal) => self.copier.receive(refusal.id, None, context.now),
             Message::ProbeReply(reply) => {

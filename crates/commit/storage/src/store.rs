@@ -28,13 +28,14 @@ use crate::engine::{Engine, Error, Result, Snapshot, Walk};
 use crate::fold::{bring_up_to_date, by_key, emptied};
 use crate::holds::Holds;
 use crate::index::{Batch, Index, Rows, Stamp};
+use crate::pace::Pace;
 use crate::record::Record;
 use crate::row_log::RowLog;
 use bytes::Bytes;
 use gaps::Gaps;
 use protocol::{
-    Changes, CutId, Epoch, Era, Key, KeyRange, KeySet, NodeId, Operation, TableId, Time, Timeline, Topology,
-    codec, timing,
+    Changes, Context, CutId, Epoch, Era, Key, KeyRange, KeySet, NodeId, Operation, TableId, Time, Timeline,
+    Topology, codec, timing,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -333,8 +334,8 @@ impl<E: Engine> Store<E> {
     }
 
     /// Looks up in the newest rows what would have spared this turn's readers some work.
-    pub fn learn_from_reads(&mut self) -> Result<()> {
-        self.index.learn_from_misses(&self.held, &self.engine)?;
+    pub fn learn_from_reads(&mut self, pace: &Pace, context: &Context) -> Result<()> {
+        self.index.learn_from_misses(&self.held, &self.engine, pace, context)?;
         // A row that has been written with a later stamp would never cut the stretch.
         if let Some((wished, filters)) = self.empty_ranges.take_wish()
             && !self.is_amid_epoch
@@ -345,6 +346,11 @@ impl<E: Engine> Store<E> {
             self.empty_ranges.learn(keys, filters, &self.index.newest(), now)?;
         }
         Ok(())
+    }
+
+    /// Reads rows into the cache that nobody has asked for yet. Returns when it wants to go on.
+    pub fn warm_up(&mut self, pace: &Pace, context: &Context) -> Time {
+        self.index.warm_up(&self.held, &self.engine, pace, context)
     }
 
     pub fn hold(&mut self, epoch: Epoch, now: Time) {

@@ -479,6 +479,7 @@ impl Run {
         let now = self.now();
         self.cluster.world.network.mend();
         self.cluster.world.switches.mend();
+        self.cluster.world.read_costs.clear();
         self.lost_until.clear();
         self.repairs.iter_mut().for_each(|(time, _)| *time = now);
         self.supervise();

@@ -17,7 +17,7 @@ use crate::trace::{Trace, Verbosity};
 use crate::workload::{Client, GatewayTimes, Mix, Stage, Story};
 use futures_util::FutureExt;
 use protocol::message::load::GetLoad;
-use protocol::{Context, JournalId, KeyRange, KeySet, Message, Node, NodeId, Position, Time, Topology};
+use protocol::{Context, JournalId, KeyRange, KeySet, Message, Node, NodeId, Position, Role, Time, Topology};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::ManuallyDrop;
@@ -46,6 +46,8 @@ pub enum Scenario {
     Storm,
     /// That storm, while builders replace rows with sorted files
     Files,
+    /// That storm, on stores that take up to milliseconds for each read, and so run short of time
+    Congestion,
     /// The same faults, under an on-sale in SQL
     OnSale,
     /// That on-sale, among changes of schema that race with each other
@@ -126,6 +128,7 @@ pub fn simulate_like(
             match scenario {
                 Scenario::Storm
                 | Scenario::Files
+                | Scenario::Congestion
                 | Scenario::OnSale
                 | Scenario::Migrations
                 | Scenario::Zones
@@ -272,6 +275,11 @@ impl Run {
         }
         trace.note(format_args!("{plan:?}\n{mix:?}"));
         let mut cluster = Cluster::found(plan, dice.fork(), trace.clone());
+        if scenario == Scenario::Congestion {
+            for store in cluster.topology().nodes_in(Role::Storage) {
+                cluster.world.read_costs.insert(store, Duration::from_micros(dice.spread(200..=10_000)));
+            }
+        }
         if scenario == Scenario::LostRegion {
             cluster.world.network.regions.1 = Duration::from_millis([15, 35][seed as usize % 2]);
         }

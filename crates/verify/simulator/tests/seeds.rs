@@ -88,6 +88,17 @@ fn attached_files_keep_every_promise() {
 }
 
 #[test]
+fn stores_that_run_short_of_time_keep_every_promise() {
+    let mut awaited = vec!["storage_congested_microseconds_total", "storage_reads_shed_total"];
+    for seed in 0..40 {
+        let run = simulate(Scenario::Congestion, seed, Verbosity::Silent)
+            .unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+        awaited.retain(|name| run.counters.get(*name).is_none_or(|count| *count == 0));
+    }
+    assert!(awaited.is_empty(), "no seed has {awaited:?}");
+}
+
+#[test]
 fn the_on_sale_keeps_its_books_through_every_fault() {
     check(Scenario::OnSale, (0..40).chain([1753, 966_592_051]));
 }

@@ -187,6 +187,26 @@ impl Block {
         block
     }
 
+    /// Adds those of the `entries` whose keys it lacks. They are in key order.
+    pub fn add_missing<'a>(&mut self, entries: impl Iterator<Item = Entry<'a>>) {
+        let (mut own, mut all) = (self.entries().peekable(), Vec::with_capacity(MOST_ENTRIES));
+        for entry in entries {
+            all.extend(std::iter::from_fn(|| own.next_if(|it| it.key < entry.key)));
+            all.push(own.next_if(|it| it.key == entry.key).unwrap_or(entry));
+        }
+        all.extend(own);
+        *self = self.with(all.into_iter(), 0);
+    }
+
+    /// How many of the `entries` make a block that has a little room left. One at least.
+    pub fn how_many_fit<'a>(entries: impl Iterator<Item = Entry<'a>>, most_bytes: usize) -> usize {
+        let totals = entries.scan(0, |bytes, entry| {
+            *bytes += entry.size_bytes();
+            Some(*bytes)
+        });
+        totals.take(MOST_ENTRIES * 7 / 8).take_while(|bytes| *bytes <= most_bytes * 7 / 8).count().max(1)
+    }
+
     pub fn retain(&mut self, is_kept: impl Fn(&Entry) -> bool) {
         if !self.entries().all(|entry| is_kept(&entry)) {
             *self = self.with(self.entries().filter(&is_kept), 0);

@@ -2,20 +2,25 @@
 //!
 //! An empty store starts out with complete blocks, and they stay so as it grows until the memory is used up. After that
 //! the blocks that nobody reads give up their flushed entries, and a sample of the misses makes others complete.
+//!
+//! Rows that have come past the cache, or were on the disk at a start, are *cold*. If they fit, the store reads them in
+//! unasked. That and all wide fills go at the [pace](crate::pace) of background work.
 
 use super::Index;
 use super::block::Block;
-use super::entry::{Entry, Link, Value};
+use super::entry::{Entry, Link, Stamp, Value};
 use crate::engine::{Delay, Effort, Engine, Error, Result, Snapshot, Walk};
+use crate::pace::Pace;
 use crate::store::PageLimit;
-use bytes::Bytes;
-use protocol::{Key, KeyRange, KeySet, limits};
+use protocol::{Context, Key, KeyRange, KeySet, Time, limits};
 use std::cell::{Cell, RefCell};
 use std::ops::ControlFlow::{Break, Continue};
+use std::ops::Range;
 use std::sync::mpsc::{Receiver, TryRecvError, sync_channel};
 
 /// A fill costs as much as a few misses, so one miss in so many makes one. Whatever is hot soon gets in.
 const MISSES_PER_FILL: u64 = 4;
+/// While the cache is full, or the store is short of time.
 const MISSES_PER_FILL_WHEN_FULL: u64 = 64;
 const FILL_ROWS: usize = 32;
 /// A fill also ends after the bytes, or the bounds, of so many blocks.
@@ -39,32 +44,53 @@ pub struct Cache {
     /// Those that other threads are reading, each with the number of the snapshot that it reads.
     fills: Vec<(u64, Receiver<Result<Fill>>)>,
     pub misses: Cell<u64>,
+    is_short_of_time: bool,
+    next_wide_fill: Time,
+    /// Rows from this key on may be cold. They can be read once the stamp has been flushed.
+    cold: Option<(Key, Stamp)>,
+    /// How many wide fills were made unasked. As many may be made for readers, however full those have left the cache.
+    unasked_fills: usize,
 }
 
 impl Cache {
+    pub fn note_cold(&mut self, key: &[u8], stamp: Stamp) {
+        let (first, latest) = self.cold.get_or_insert_with(|| (key.into(), stamp));
+        *latest = stamp.max(*latest);
+        if key < &first[..] {
+            *first = key.into();
+        }
+    }
+
     /// Waits until no other thread is reading the engine for it.
     pub fn abandon_fills(&mut self) {
         self.fills.drain(..).for_each(|(_, fill)| _ = fill.recv());
     }
 }
 
-/// All the rows that the engine has among some keys. A long one is `None`.
+/// All the rows that the engine has among some keys.
 struct Fill {
     keys: KeyRange,
-    rows: Vec<(Key, Option<Bytes>)>,
+    /// Each with its place in `bytes`, unless it is long.
+    rows: Vec<(Key, Option<Range<usize>>)>,
+    bytes: Vec<u8>,
 }
 
 impl Fill {
+    fn empty(keys: &KeyRange) -> Fill {
+        Fill { keys: keys.clone(), rows: Vec::new(), bytes: Vec::new() }
+    }
+
     /// Reads a few rows from the start of `keys`.
     fn read(keys: &KeyRange, engine: &impl Snapshot, most: PageLimit, effort: Effort) -> Result<Fill> {
-        let (mut fill, mut bytes) = (Fill { keys: keys.clone(), rows: Vec::new() }, 0);
+        let mut fill = Fill::empty(keys);
         engine.skim(keys, Walk { effort, ..Walk::default() }, |key, row| {
-            if fill.rows.len() == most.rows || bytes > most.bytes {
+            if fill.rows.len() == most.rows || fill.bytes.len() > most.bytes {
                 fill.keys.end = key.into();
                 return Break(());
             }
-            bytes += row.map_or(0, <[u8]>::len);
-            fill.rows.push((key.into(), row.map(Bytes::copy_from_slice)));
+            let start = fill.bytes.len();
+            fill.bytes.extend_from_slice(row.unwrap_or_default());
+            fill.rows.push((key.into(), row.map(|row| start..start + row.len())));
             Continue(())
         })?;
         Ok(fill)
@@ -78,7 +104,14 @@ pub fn is_litter(value: Value, is_block_complete: bool) -> bool {
 
 impl<S: Snapshot + Send + Sync + 'static> Index<S> {
     /// Fills where this turn's readers have missed, among the `held` keys. What cannot be read at once is left to other threads.
-    pub fn learn_from_misses(&mut self, held: &KeySet, engine: &impl Engine) -> Result<()> {
+    pub fn learn_from_misses(
+        &mut self,
+        held: &KeySet,
+        engine: &impl Engine,
+        pace: &Pace,
+        context: &Context,
+    ) -> Result<()> {
+        self.cache.is_short_of_time = pace.is_short_of_time;
         for (base_number, receiver) in std::mem::take(&mut self.cache.fills) {
             match receiver.try_recv() {
                 // After a flush, the tree may have let go of writes that those rows lack.
@@ -91,23 +124,77 @@ impl<S: Snapshot + Send + Sync + 'static> Index<S> {
             let Some(run) = held.around(&start) else { continue };
             let onward = KeyRange { start, end: run.end.clone() };
             let Some(keys) = self.incomplete_part(&onward, FILL_BLOCKS) else { continue };
-            let widening = (self.cache_bytes / CACHE_BYTES_PER_WIDENING).min(MOST_WIDENING);
-            if widening > 1
-                && self.tree.memory_bytes() < self.cache_bytes / 2
+            let is_half_empty = self.tree.memory_bytes() < self.cache_bytes / 2;
+            if self.widening() > 1
+                && (is_half_empty || self.cache.unasked_fills > 0)
                 && self.cache.fills.len() < MOST_WIDE_FILLS
-                && let Some(keys) = self.incomplete_part(&onward, widening * FILL_BLOCKS)
+                && context.now >= self.cache.next_wide_fill
             {
-                engine.run_in_background(self.fill_job(keys, widening));
+                self.cache.unasked_fills -= usize::from(!is_half_empty);
+                self.start_wide_fill(&onward, engine, pace, context);
                 continue;
             }
             match Fill::read(&keys, &**self.base(), self.fill_limit(1), Effort::Memory) {
                 Err(Error::Slow(_)) if self.cache.fills.len() >= MOST_FILLS => {}
-                Err(Error::Slow(Delay::DeletedRows)) => engine.run_in_background(self.fill_job(keys, 1)),
-                Err(Error::Slow(_)) => engine.read_from_disk(self.fill_job(keys, 1)),
+                Err(Error::Slow(Delay::DeletedRows)) => {
+                    engine.run_in_background(self.fill_job(keys, 1, context))
+                }
+                Err(Error::Slow(_)) => engine.read_from_disk(self.fill_job(keys, 1, context)),
                 fill => self.fill(fill?),
             }
         }
         Ok(())
+    }
+
+    /// Takes a step through the cold rows among the `held` keys. Returns when it wants to take the next.
+    pub fn warm_up(&mut self, held: &KeySet, engine: &impl Engine, pace: &Pace, context: &Context) -> Time {
+        // The end of a flush or of a fill wakes the node.
+        let Some((from, stamp)) = self.cache.cold.as_ref().filter(|(_, stamp)| *stamp <= self.flushed) else {
+            return Time::NEVER;
+        };
+        if !self.cache.fills.is_empty() || self.is_ingesting() {
+            return Time::NEVER;
+        } else if context.now < self.cache.next_wide_fill {
+            return self.cache.next_wide_fill;
+        }
+        // Of a store that is far larger than its cache, only readers can tell which rows are worth having.
+        let is_worth_it = || {
+            self.widening() > 1
+                && self.tree.memory_bytes() < self.cache_bytes / 4 * 3
+                && engine.size_bytes(&KeyRange::all()) <= self.cache_bytes as u64
+        };
+        let Some(run) = held.ranges().iter().find(|run| run.end > *from).filter(|_| is_worth_it()) else {
+            self.cache.cold = None;
+            return Time::NEVER;
+        };
+        let mut onward = KeyRange { start: from.max(&run.start).clone(), end: run.end.clone() };
+        let leaves = self.tree.leaves(&onward, false).take(limits::SHORT_QUEUE);
+        let warm_end = leaves.take_while(|leaf| leaf.block.is_complete).last().map(|leaf| leaf.end.clone());
+        onward.start = warm_end.map_or(onward.start, |end| end.min(run.end.clone()));
+        self.cache.cold = Some((onward.start.clone(), *stamp));
+        if !self.start_wide_fill(&onward, engine, pace, context) {
+            return context.now;
+        }
+        self.cache.unasked_fills += 1;
+        Time::NEVER
+    }
+
+    fn widening(&self) -> usize {
+        (self.cache_bytes / CACHE_BYTES_PER_WIDENING).min(MOST_WIDENING)
+    }
+
+    /// False if `keys` begin with a complete block.
+    fn start_wide_fill(
+        &mut self,
+        keys: &KeyRange,
+        engine: &impl Engine,
+        pace: &Pace,
+        context: &Context,
+    ) -> bool {
+        let Some(keys) = self.incomplete_part(keys, self.widening() * FILL_BLOCKS) else { return false };
+        self.cache.next_wide_fill = context.now + pace.rest_of_warming();
+        engine.run_in_background(self.fill_job(keys, self.widening(), context));
+        true
     }
 
     /// The beginning of `keys`, up to the first complete block or for `most_blocks`.
@@ -122,7 +209,9 @@ impl<S: Snapshot + Send + Sync + 'static> Index<S> {
     }
 
     /// A job that must be run.
-    fn fill_job(&mut self, keys: KeyRange, widening: usize) -> impl FnOnce() + use<S> {
+    fn fill_job(&mut self, keys: KeyRange, widening: usize, context: &Context) -> impl FnOnce() + use<S> {
+        // Otherwise the next reader's turn will do.
+        let waker = self.cache.cold.as_ref().map(|_| context.waker.clone());
         let ((sender, receiver), base, most) =
             (sync_channel(1), self.base().clone(), self.fill_limit(widening));
         self.cache.fills.push((self.base_number, receiver));
@@ -134,6 +223,7 @@ impl<S: Snapshot + Send + Sync + 'static> Index<S> {
             // Whoever has the outcome may close the engine.
             drop(base);
             _ = sender.send(fill);
+            waker.inspect(|waker| waker.wake_by_ref());
         }
     }
 }
@@ -164,7 +254,11 @@ impl<S> Index<S> {
     pub(super) fn note_miss(&self, key: &[u8]) {
         let (misses, mut wishes) = (&self.cache.misses, self.cache.wishes.borrow_mut());
         misses.update(|misses| misses + 1);
-        let interval = if self.is_cache_full() { MISSES_PER_FILL_WHEN_FULL } else { MISSES_PER_FILL };
+        let interval = if self.is_cache_full() || self.cache.is_short_of_time {
+            MISSES_PER_FILL_WHEN_FULL
+        } else {
+            MISSES_PER_FILL
+        };
         if misses.get().is_multiple_of(interval) && wishes.len() < limits::SHORT_LIST {
             wishes.push(key.into());
         }
@@ -174,22 +268,40 @@ impl<S> Index<S> {
     pub fn note_empty(&mut self, keys: &KeyRange) {
         // Under a wipe that is not flushed, the engine still has rows.
         if !self.is_cache_full() && !self.wipes.overlaps(keys) {
-            self.fill(Fill { keys: keys.clone(), rows: Vec::new() });
+            self.fill(Fill::empty(keys));
         }
     }
 
     /// Makes the blocks of some keys complete, given what the engine's newest snapshot has there.
-    fn fill(&mut self, Fill { keys, rows }: Fill) {
-        let flushed = self.flushed;
+    fn fill(&mut self, Fill { keys, rows, bytes }: Fill) {
+        let (flushed, block_bytes) = (self.flushed, self.tree.block_bytes());
         self.split_at(&keys.start);
         self.split_at(&keys.end);
-        for (key, row) in &rows {
-            let value = row.as_deref().map_or(Value::Apart, Value::Row);
-            self.edit_entry(key, |block, place, _| {
+        let entries = |places: Range<usize>| {
+            rows[places].iter().map(|(key, row)| {
+                let value = row.clone().map_or(Value::Apart, |row| Value::Row(&bytes[row]));
+                Entry { key, stamp: flushed, link: Link::NONE, value }
+            })
+        };
+        let mut start = 0;
+        while let Some((first, _)) = rows.get(start) {
+            let leaf = self.tree.leaf(first, false);
+            let beyond = rows.partition_point(|(key, _)| key < leaf.end);
+            if leaf.block.is_complete {
+                start = beyond;
+                continue;
+            }
+            let end = start + Block::how_many_fit(entries(start..beyond), block_bytes);
+            if end < beyond {
+                self.split_at(&rows[end].0);
+            }
+            let middle = self.tree.edit(first, |block| {
                 // An entry that is there already is at least as new.
-                let is_missing = place.is_err() && !block.is_complete;
-                is_missing.then_some(Entry { key, stamp: flushed, link: Link::NONE, value })
+                block.add_missing(entries(start..end));
+                block.is_overfull(block_bytes).then(|| Key::from(block.entry(block.len() / 2).key))
             });
+            middle.inspect(|middle| self.split_at(middle));
+            start = end;
         }
         self.edit_blocks(&keys, usize::MAX, |block| {
             if !block.is_complete {

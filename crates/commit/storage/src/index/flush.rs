@@ -246,6 +246,7 @@ impl<S: Send + Sync + 'static> Index<S> {
         self.set_base(engine.commit()?);
         for keys in spans {
             self.edit_blocks(keys, usize::MAX, |block| block.is_complete = false);
+            self.cache.note_cold(&keys.start, self.flushed);
         }
         Ok(())
     }

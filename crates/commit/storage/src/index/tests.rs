@@ -3,7 +3,8 @@
 use super::*;
 use crate::engine::memory::{Disk, Memory, MemoryFile, MemorySnapshot};
 use crate::engine::{Engine, Snapshot, SortedFile, Walk};
-use protocol::KeySet;
+use crate::pace::Pace;
+use protocol::{Context, KeySet, NodeId, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
@@ -60,6 +61,10 @@ fn write_epoch(index: &mut Index<MemorySnapshot>, model: &mut Model, stamp: Stam
     }
 }
 
+fn context() -> Context {
+    Context::new(NodeId(1), 0, std::task::Waker::noop().clone())
+}
+
 fn open(config: &Config) -> (Index<MemorySnapshot>, Memory) {
     let (mut index, mut engine) = (Index::new(config), Disk::default().open());
     index.open(engine.commit().unwrap(), Stamp::of(Epoch(0)));
@@ -88,7 +93,14 @@ fn every_epoch_matches_the_model() {
                 index.start_flush(&mut engine, |_| {}).unwrap();
                 assert_scan(&engine.commit().unwrap(), &models[applied], &KeyRange::all(), false);
             }
-            index.learn_from_misses(&KeySet::from_iter([KeyRange::all()]), &engine).unwrap();
+            index
+                .learn_from_misses(
+                    &KeySet::from_iter([KeyRange::all()]),
+                    &engine,
+                    &Pace::default(),
+                    &context(),
+                )
+                .unwrap();
             index.sweep(random.random_range(0..4));
             index.evict();
             for age in [0, 1, 4, 30] {
@@ -201,4 +213,30 @@ fn a_scan_of_the_past_takes_a_wide_row_from_the_engine_between_older_ones() {
     for reverse in [false, true] {
         assert_scan(&index.at(stamps[2]), &model, &KeyRange::all(), reverse);
     }
+}
+
+/// How many of 20,000 rows that came as a file are in memory, once the index has been left alone.
+fn rows_warmed(cache_bytes: usize) -> usize {
+    let (mut index, mut engine) = open(&Config { cache_bytes, ..Config::default() });
+    let row = |number: u32| (Key::from(&number.to_be_bytes()[..]), Bytes::from(vec![number as u8; 100]));
+    let (rows, mut file) = (Vec::from_iter((0..20_000).map(row)), MemoryFile::default());
+    file.append(&rows).unwrap();
+    index.ingest(&KeyRange::all(), file, &mut engine).unwrap();
+    index.put(&rows[7].0, b"newer");
+    let (held, pace) = (KeySet::from_iter([KeyRange::all()]), Pace::default());
+    for _ in 0..1_000 {
+        index.learn_from_misses(&held, &engine, &pace, &context()).unwrap();
+        index.warm_up(&held, &engine, &pace, &context());
+    }
+    assert_eq!(index.warm_up(&held, &engine, &pace, &context()), Time::NEVER);
+    let mut model = Model::from_iter(rows.clone());
+    model.insert(rows[7].0.clone(), "newer".into());
+    assert_scan(&index.newest(), &model, &KeyRange::all(), false);
+    rows.iter().filter(|(key, _)| index.knows(key)).count()
+}
+
+#[test]
+fn an_idle_store_warms_itself_as_far_as_its_rows_fit() {
+    assert_eq!(rows_warmed(8 << 20), 20_000);
+    assert!((10_000..20_000).contains(&rows_warmed(3 << 20)));
 }
