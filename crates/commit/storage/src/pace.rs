@@ -17,7 +17,7 @@ const SPARE_PARTS: u32 = 4;
 /// The stores of one machine may always take a step in this time, all together.
 const MACHINES_REST: Duration = timing::RESOLUTION.saturating_mul(2);
 /// Nothing waits for warming, so it rests this many times as long.
-const WARMING_FACTOR: u32 = 8;
+const WARMING_FACTOR: u32 = 32;
 
 #[derive(Default)]
 pub struct Pace {

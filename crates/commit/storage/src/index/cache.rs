@@ -12,7 +12,7 @@ use super::entry::{Entry, Link, Stamp, Value};
 use crate::engine::{Delay, Effort, Engine, Error, Result, Snapshot, Walk};
 use crate::pace::Pace;
 use crate::store::PageLimit;
-use protocol::{Context, Key, KeyRange, KeySet, Time, limits};
+use protocol::{Context, Key, KeyRange, KeySet, Time, limits, timing};
 use std::cell::{Cell, RefCell};
 use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
@@ -156,6 +156,8 @@ impl<S: Snapshot + Send + Sync + 'static> Index<S> {
             return Time::NEVER;
         } else if context.now < self.cache.next_wide_fill {
             return self.cache.next_wide_fill;
+        } else if pace.is_short_of_time {
+            return context.now + timing::REVIEW_INTERVAL;
         }
         // Of a store that is far larger than its cache, only readers can tell which rows are worth having.
         let is_worth_it = || {

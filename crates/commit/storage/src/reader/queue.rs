@@ -1,15 +1,15 @@
 //! The order in which reads get a thread.
 //!
-//! Those of transactions that hold locks go first, since others wait for them. They pass only those that came a short while
-//! before them, so they starve nobody.
+//! Those of transactions that hold locks go first, since others wait for them. They leave the others a share, and
+//! so starve nobody.
 
 use super::Asker;
-use protocol::{Time, timing};
+use protocol::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// A holder of locks passes those that have waited up to this much longer.
-const HEAD_START: Duration = timing::STALL;
+/// Those that hold no locks get at least one turn in this many.
+const OTHERS_SHARE: usize = 4;
 
 struct Queued<T> {
     since: Time,
@@ -22,13 +22,14 @@ struct Queued<T> {
 pub struct Queue<T> {
     holders: VecDeque<Queued<T>>,
     others: VecDeque<Queued<T>>,
+    turns: usize,
     /// For one that has not said how long it can wait.
     longest_wait: Duration,
 }
 
 impl<T> Queue<T> {
     pub fn new(longest_wait: Duration) -> Queue<T> {
-        Queue { holders: VecDeque::new(), others: VecDeque::new(), longest_wait }
+        Queue { holders: VecDeque::new(), others: VecDeque::new(), turns: 0, longest_wait }
     }
 
     pub fn len(&self) -> usize {
@@ -50,10 +51,8 @@ impl<T> Queue<T> {
     }
 
     pub fn pop(&mut self) -> Option<(Asker, T)> {
-        let is_holders_turn = match (self.holders.front(), self.others.front()) {
-            (Some(holder), Some(other)) => holder.since <= other.since + HEAD_START,
-            (holder, _) => holder.is_some(),
-        };
+        self.turns = (self.turns + 1) % OTHERS_SHARE;
+        let is_holders_turn = !self.holders.is_empty() && (self.turns > 0 || self.others.is_empty());
         let lane = if is_holders_turn { &mut self.holders } else { &mut self.others };
         lane.pop_front().map(|it| (it.asker, it.work))
     }
