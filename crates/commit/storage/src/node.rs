@@ -206,7 +206,9 @@ impl<E: Engine> Storage<E> {
 
     fn serve_reads(&mut self, has_more_to_apply: bool, context: &mut Context) -> Result<Time> {
         let (reader, version) = (&mut self.reader, self.subscriber.topology().cluster_version);
-        let for_stream = if has_more_to_apply { reader.wait_for_stream(context.now) } else { Duration::ZERO };
+        // Fewer readers would not shorten the wait for one large epoch, and most of them pass it.
+        let is_swamped = has_more_to_apply && self.store.ahead.is_none() && !self.store.is_amid_epoch();
+        let for_stream = if is_swamped { reader.wait_for_stream(context.now) } else { Duration::ZERO };
         self.pressure.observe(
             reader.wait_for_threads(context.now).max(for_stream),
             reader.newcomers(),

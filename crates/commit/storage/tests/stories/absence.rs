@@ -27,7 +27,7 @@ fn it_keeps_its_rows_and_fetches_only_those_that_changed() {
     });
     assert!(world.verify().agrees());
     assert_eq!([1, 2, 3, 200].map(|at| world.get(0, world.epoch, at)), ["1010", "none", "1000", "7"]);
-    assert_eq!(world.get(0, missed, 3), "Elsewhere", "it cannot answer for the epochs that it missed");
+    assert_eq!(world.get(0, missed, 3), "TooOld", "it cannot answer for the epochs that it missed");
     assert_eq!(world.metric(0, "storage_copied_pages_total"), 0);
     let bytes = 3 * key(0).len() + row(1010).len() + row(7).len();
     assert_eq!(world.metric(0, "storage_caught_up_bytes_total"), bytes as u64);
