@@ -137,6 +137,7 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 - [The watermark](the-watermark.md): cuts that do not wait for a paused journal
 - [Subscriptions](subscriptions.md): a ring, cursors, and one replay for all laggards
 - [Admission](admission.md): waiting is free, and refusing is not
+- [Five rules for overload](five-rules-for-overload.md): a part that is full is sent less
 - [A short run queue](a-short-run-queue.md): one limiter, and why commits fell during a surge
 - [A few base times](a-few-base-times.md): fewer tuned constants, how they are counted, and the mechanisms that went
 - [Losing a machine](losing-a-machine.md): five waits that ran one after the other

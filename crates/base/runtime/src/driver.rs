@@ -2,11 +2,11 @@
 
 use crate::alarm::Alarm;
 use crate::connection::{Caller, GREETING_TIME, Hello, Offer};
+use crate::lateness::RunQueue;
 use crate::link::{Event, Network};
 use crate::listener::{listen, register};
 use crate::mailbox::Mailbox;
 use crate::ring::{Bell, RingStream, Urgency};
-use crate::run_queue::RunQueue;
 use crate::tasks::wake_after_sockets;
 use crate::transport::Stream;
 use crate::{Access, Call, Route, SwitchAddress, lateness, machine, metrics};
@@ -191,7 +191,7 @@ impl<N: Node> Driver<N> {
             self.next_accounting = self.context.now + ACCOUNTING_INTERVAL;
             let used = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
             self.context.processor_time = used.try_into().unwrap_or_default();
-            self.context.processor_wait = self.run_queue.total_wait().unwrap_or_default();
+            self.context.processor_wait = self.run_queue.time_waited();
         }
         // After a stall, what arrived during it is read before any peer is judged silent.
         if self.context.now - std::mem::replace(&mut self.due, Time::NEVER) > STALL_TIME {

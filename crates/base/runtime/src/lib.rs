@@ -31,7 +31,6 @@ mod pledge;
 mod protocols;
 mod resolver;
 mod ring;
-mod run_queue;
 mod security;
 pub mod silence;
 mod stalls;
