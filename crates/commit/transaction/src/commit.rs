@@ -175,6 +175,9 @@ impl Transaction {
         if self.state().changes_anything() {
             self.touch_unwritten_rows().await;
             self.state().forget_locks_of_own_parents();
+            if self.state().relies_on_turns() {
+                rarely(|| self.touch_turns()).await?;
+            }
         }
         self.check_size()?;
         self.record_outcome();
