@@ -434,6 +434,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A reader of a busy table starved](a-reader-of-a-busy-table-starved.md)
 - [A reader saw a commit that old images then dropped](a-reader-saw-a-commit-that-images-dropped.md)
 - [A real parameter was not read as C reads it](a-real-parameter-was-not-read-as-c-reads-it.md)
+- [A rebuilt store never called a snapshot too old](a-rebuilt-store-never-called-a-snapshot-too-old.md)
 - [A recheck tested a barrier view's volatile condition last](a-recheck-tested-a-barriers-volatile-condition-last.md)
 - [A reduction copied a long row for each of its parts](a-reduction-copied-a-long-row.md)
 - [A refilled journal went unnoticed once all routers had restarted](a-refilled-journal-outlasted-its-witnesses.md)
@@ -824,6 +825,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [An orphan that its transaction had written was not checked again](an-own-orphan-was-not-checked-again.md)
 - [An outage of the store lost its times](an-outage-of-the-store-lost-its-times.md)
 - [An outer column had to be grouped](an-outer-column-had-to-be-grouped.md)
+- [An overload made an old snapshot too old](an-overload-made-an-old-snapshot-too-old.md)
 - [An override left replicas with two histories](an-override-leaves-two-histories.md)
 - [An owned sequence could leave its table's schema](an-owned-sequence-left-its-table.md)
 - [An owner took names in a schema without the right](an-owner-took-names-without-the-right.md)
@@ -893,6 +895,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [Foreign keys could be switched without a superuser](keys-were-switched-without-a-superuser.md)
 - [Four gaps of over a second on busy machines](gaps-on-busy-machines.md)
 - [Frequent elections put off every repair](elections-put-off-every-repair.md)
+- [Full stores were sent more](full-stores-were-sent-more.md)
 - [Grants had no weight](grants-had-no-weight.md)
 - [Grouping by a cast grouped its column](grouping-by-a-cast-grouped-its-column.md)
 - [Grouping sets mistook their keys](grouping-sets-mistook-their-keys.md)
@@ -1096,6 +1099,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [Views were accepted that PostgreSQL rejects](views-were-accepted-that-postgresql-rejects.md)
 - [Volatile calls were multiplied through views and correlated WITH queries](volatile-calls-were-multiplied-through-views.md)
 - [Volatile expressions ran too often, too seldom or out of order](volatile-expressions-ran-too-often-or-too-seldom.md)
+- [Waiters for one row got other writers refused](waiters-for-one-row-got-other-writers-refused.md)
 - [Waiters for the catalog formed a convoy](waiters-for-the-catalog-formed-a-convoy.md)
 - [Waiters kept their holder from going on](waiters-kept-their-holder-from-going-on.md)
 - [Without IPv6, two machines at one address both ran on](two-machines-at-one-address-needed-ipv6.md)
