@@ -20,6 +20,18 @@ pub struct Read {
     pub lookup: Lookup,
 }
 
+/// A client's read, with what a store that is short of time needs to choose among many. From version 11.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TimedRead {
+    pub read: Read,
+    /// Once it has waited this long, nobody wants its answer.
+    pub millis_left: u16,
+    /// Its transaction may be holding up others.
+    pub holds_locks: bool,
+    /// Another replica may have it too, so it is no sign of demand.
+    pub is_repeat: bool,
+}
+
 /// The four legs of a read that goes to a cold store by way of a hot one. An answer that is long does not come this way, and
 /// is [`Answer::AskAgain`] instead. From version 10 on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -174,8 +186,8 @@ pub struct ReadReply {
 pub enum Answer {
     Row(Option<Bytes>),
     Page(Page),
-    /// Ask another replica: this one is far behind, overloaded, or does not keep the key (for a
-    /// scan, the first key in its direction).
+    /// Ask another replica: this one is far behind, or does not keep the key (for a scan, the first key in its direction).
+    /// Before version 11 it also stands for [`Answer::Busy`].
     Elsewhere,
     /// This replica no longer has the versions of that snapshot, or that part of the change log.
     TooOld,
@@ -192,7 +204,14 @@ pub enum Answer {
         rows: Vec<Departure>,
         rest: Option<LogPosition>,
     },
+    /// This replica has had no time for it, and the others may have no more. From version 11.
+    Busy,
 }
+
+/// Requests keep waiting for this store. It says so again and again, to all whom it hears from or answers.
+/// Placement is told with the [load](super::load::Load), if that has been so since it last asked. From version 11.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Congested;
 
 /// Keeps one snapshot readable beyond the retention, and through restarts, for a minute from each time that it is sent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
