@@ -17,7 +17,7 @@ use planner::bind::Binder;
 use planner::expression::Op;
 use planner::plan::Layout;
 use std::rc::Rc;
-use types::quote_identifier;
+use types::{quote_identifier, quote_literal};
 
 pub async fn renew(renewal: &mut Renewal<'_>) -> Result<()> {
     let mut schema = renewal.schema().await?;
@@ -36,7 +36,10 @@ pub async fn renew(renewal: &mut Renewal<'_>) -> Result<()> {
             let mut renewed = Table::clone(&table);
             renewed.columns[place].default.iter_mut().for_each(|sql| sql.read_by(Rules::NEWEST));
             let (was, is) = (layout(&schema, catalog, &table)?, layout(&schema, catalog, &renewed.into())?);
-            if Fit::of_rows(renewal.database, &schema, [&was, &is], holder).await?.has_unexplained {
+            let is_in_doubt = table.partitioning.is_some()
+                || Fit::of_rows(renewal.database, &schema, [&was, &is], holder).await?.has_unexplained;
+            if is_in_doubt && renewal.run(catalog.owner(table.oid), &comparison(&table, place)).await.is_err()
+            {
                 tell_of_unexplained(renewal, &schema, &table, place)?;
             } else if let Err(error) = compute_again(renewal, &schema, &table, place, Rules::NEWEST).await? {
                 renewal.tell(format!("That has failed: {error}"))?;
@@ -167,6 +170,24 @@ async fn compute_again(
     let statement =
         format!("ALTER TABLE {name} ALTER {column} SET ({} = {})", Rules::SETTING, rules.number());
     Ok(renewal.run(schema.catalog.owner(table.oid), &statement).await)
+}
+
+/// Fails unless a generated column has the values that its expression gives. A session can compute any expression.
+fn comparison(table: &Table, place: usize) -> String {
+    let (oid, name) = (table.oid, quote_literal(&table.columns[place].name));
+    let block = format!(
+        "DECLARE differs bool; BEGIN
+           EXECUTE (SELECT format('SELECT EXISTS (SELECT FROM %s WHERE %I::text IS DISTINCT FROM (%s)::%s::text)',
+                                  attrelid::regclass, attname, pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod))
+                    FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+                    WHERE attrelid = {oid} AND attname = {name}) INTO differs;
+           IF differs THEN RAISE 'its values differ'; END IF;
+         END"
+    );
+    format!(
+        "SET extra_float_digits = 1; SET row_security = off; BEGIN READ ONLY; DO {}; COMMIT",
+        quote_literal(&block)
+    )
 }
 
 fn tell_of_unexplained(renewal: &Renewal<'_>, schema: &Schema, table: &Table, place: usize) -> Result<()> {
