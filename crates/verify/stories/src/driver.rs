@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use pg_query::protobuf::Token;
 
-use crate::reply::Reply;
+use crate::reply::{Refusal, Reply};
 use crate::server::{Link, Request};
 use crate::story::{Parameter, Statement};
 
@@ -42,8 +42,25 @@ impl Driver {
                 if is_simple { Request::Simple(statement) } else { Request::Execute("".into(), statement) };
             return self.link.send(request).await;
         }
+        let name = self.prepare(&mut statement, &tokens).await?;
+        self.link.send(Request::Execute(name, statement)).await
+    }
+
+    /// Prepares each statement, and then sends them all at once.
+    pub async fn run_pipeline(&mut self, statements: Vec<Statement>) -> Reply {
+        let mut named = Vec::new();
+        for mut statement in statements {
+            let tokens = tokens(&statement.text);
+            named.push((self.prepare(&mut statement, &tokens).await?, statement));
+        }
+        self.link.send(Request::Pipeline(named)).await
+    }
+
+    /// Gives the statement its parameters, and returns the name under which it is prepared.
+    async fn prepare(&mut self, statement: &mut Statement, tokens: &[Span]) -> Result<String, Refusal> {
+        let kinds = Vec::from_iter(tokens.iter().map(|token| token.0));
         if is_query_or_write(&kinds) && !kinds.contains(&Token::Param) {
-            (statement.text, statement.parameters) = with_parameters(&statement.text, &tokens);
+            (statement.text, statement.parameters) = with_parameters(&statement.text, tokens);
         }
         let key =
             (self.era.get(), statement.text.clone(), statement.parameters.iter().map(|it| it.oid).collect());
@@ -53,7 +70,7 @@ impl Driver {
             self.link.send(Request::Prepare(name.clone(), statement.clone())).await?;
             self.names.insert(key.clone(), name);
         }
-        self.link.send(Request::Execute(self.names[&key].clone(), statement)).await
+        Ok(self.names[&key].clone())
     }
 }
 

@@ -9,6 +9,7 @@ mod driver;
 mod recording;
 mod remote;
 mod reply;
+pub mod scenes;
 mod server;
 mod simulated;
 mod story;

@@ -176,6 +176,19 @@ fn write<'a>(request: &'a Request, out: &mut bytes::BytesMut) -> std::io::Result
             if name.is_empty() {
                 parse(name, statement, out)?;
             }
+            execute(name, statement, out)?;
+            statement
+        }
+        Request::Pipeline(statements) => {
+            statements.iter().try_for_each(|(name, statement)| execute(name, statement, out))?;
+            &statements.last().ok_or(std::io::ErrorKind::InvalidInput)?.1
+        }
+    };
+    frontend::sync(out);
+    Ok(statement)
+}
+
+fn execute(name: &str, statement: &Statement, out: &mut bytes::BytesMut) -> std::io::Result<()> {
             let put = |parameter: &Parameter, out: &mut bytes::BytesMut| {
                 out.extend_from_slice(parameter.value.as_deref().unwrap_or_default().as_bytes());
                 Ok(if parameter.value.is_some() { IsNull::No } else { IsNull::Yes })
@@ -183,12 +196,7 @@ fn write<'a>(request: &'a Request, out: &mut bytes::BytesMut) -> std::io::Result
             frontend::bind("", name, [], &statement.parameters, put, [], out)
                 .map_err(|_| std::io::ErrorKind::InvalidInput)?;
             frontend::describe(b'P', "", out)?;
-            frontend::execute("", 0, out)?;
-            statement
-        }
-    };
-    frontend::sync(out);
-    Ok(statement)
+            frontend::execute("", 0, out)
 }
 
 fn take_text(body: &mut &[u8]) -> String {

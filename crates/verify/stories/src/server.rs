@@ -32,6 +32,8 @@ pub enum Request {
     Prepare(String, Statement),
     /// Bind, Describe and Execute. If the name is empty, a Parse comes first.
     Execute(String, Statement),
+    /// Bind, Describe and Execute for each of these prepared statements, and then one Sync.
+    Pipeline(Vec<(String, Statement)>),
 }
 
 impl Request {

@@ -11,7 +11,7 @@ use futures_util::future::{Either, LocalBoxFuture, pending, ready, select};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use session::{BulkSizes, Client, Completion, Engine, Exchange, Formats, OutputColumn, Session, Stride};
-use simulator::{Cluster, Gateways};
+use simulator::{Clock, Cluster, Gateways};
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 use types::{Environment, Error, Value};
 
@@ -23,7 +23,7 @@ use crate::story::Statement;
 const FIRST_NAME: &str = "ledgerline";
 
 /// With these, a few rows take the paths of millions.
-fn tiny_sizes() -> BulkSizes {
+pub fn tiny_sizes() -> BulkSizes {
     BulkSizes {
         stride: Stride { batch_bytes: 256, batches_in_flight: 3 },
         gentle_stride: Stride { batch_bytes: 128, batches_in_flight: 1 },
@@ -42,14 +42,24 @@ pub struct Simulated {
     engines: BTreeMap<usize, Rc<Engine>>,
     gateways: Gateways,
     cluster: Cluster,
-    configuration: Configuration,
+    sizes: BulkSizes,
+    is_general: bool,
     sessions_opened: i32,
 }
 
 impl Simulated {
     pub fn start(configuration: Configuration) -> Simulated {
+        let sizes = if configuration.has(Word::Tiny) { tiny_sizes() } else { BulkSizes::default() };
+        Simulated::on(Cluster::start(), sizes, configuration.has(Word::General))
+    }
+
+    pub fn on(cluster: Cluster, sizes: BulkSizes, is_general: bool) -> Simulated {
         let (tasks, engines, gateways) = Default::default();
-        Simulated { tasks, engines, gateways, cluster: Cluster::start(), configuration, sessions_opened: 0 }
+        Simulated { tasks, engines, gateways, cluster, sizes, is_general, sessions_opened: 0 }
+    }
+
+    pub fn clock(&self) -> Clock {
+        self.cluster.clock()
     }
 }
 
@@ -61,14 +71,13 @@ impl Server for Simulated {
         database: Option<&str>,
     ) -> LocalBoxFuture<'static, Result<Box<dyn Link>, Refusal>> {
         let engine = self.engines.entry(gateway).or_insert_with(|| {
-            let sizes = if self.configuration.has(Word::Tiny) { tiny_sizes() } else { BulkSizes::default() };
-            let engine = self.gateways.add(&mut self.cluster, sizes);
+            let engine = self.gateways.add(&mut self.cluster, self.sizes);
             self.tasks.push(engine.clone().tidy().boxed_local());
             engine
         });
         let mut startup =
             vec![("user", user.unwrap_or(FIRST_NAME)), ("database", database.unwrap_or(FIRST_NAME))];
-        startup.extend(GENERAL_SETTINGS.into_iter().filter(|_| self.configuration.has(Word::General)));
+        startup.extend(GENERAL_SETTINGS.into_iter().filter(|_| self.is_general));
         let startup = Vec::from_iter(startup.into_iter().map(|(name, value)| (name.into(), value.into())));
         self.sessions_opened += 1;
         let session = Session::new(engine.clone(), self.sessions_opened, &startup);
@@ -135,6 +144,9 @@ async fn serve(
             let Some(request) = inbox.recv().await else { return Ok(()) };
             let mut done = answer(&mut session, &request, &mut output).await;
             if let Err(error) = &done {
+                if let Some(position) = session.take_unsettled_position() {
+                    output.rewind(position);
+                }
                 if session.is_in_doubt() {
                     return Err(error.clone());
                 }
@@ -154,8 +166,10 @@ async fn serve(
 }
 
 async fn answer(session: &mut Session, request: &Request, output: &mut Output) -> types::Result<()> {
-    let (Request::Simple(statement) | Request::Prepare(_, statement) | Request::Execute(_, statement)) =
-        request;
+    let statement = match request {
+        Request::Simple(it) | Request::Prepare(_, it) | Request::Execute(_, it) => it,
+        Request::Pipeline(statements) => return answer_pipeline(session, statements, output).await,
+    };
     let Statement { text, parameters, copy_data, .. } = statement;
     output.copy_data = copy_data.iter().rev().map(|data| data.clone().into()).collect();
     let oids = Vec::from_iter(parameters.iter().map(|it| it.oid));
@@ -165,13 +179,14 @@ async fn answer(session: &mut Session, request: &Request, output: &mut Output) -
             session.prepare(name, text, &oids).await?;
             session.describe_statement(name).await?;
         }
+        Request::Pipeline(_) => unreachable!("it has been answered"),
         Request::Execute(name, _) => {
             if name.is_empty() {
                 session.prepare(name, text, &oids).await?;
             }
             let exchange = Exchange {
                 statement: name,
-                parameters: parameters.iter().map(|it| it.value.as_deref().map(str::as_bytes)).collect(),
+                parameters: values(statement).collect(),
                 parameter_formats: Formats::default(),
                 result_formats: Formats::default(),
                 describes: true,
@@ -185,6 +200,35 @@ async fn answer(session: &mut Session, request: &Request, output: &mut Output) -
         }
     }
     session.sync(output).await
+}
+
+/// All of it has arrived when its first statement runs.
+async fn answer_pipeline(
+    session: &mut Session,
+    statements: &[(String, Statement)],
+    output: &mut Output,
+) -> types::Result<()> {
+    let formats = Formats::default();
+    for (place, (name, statement)) in statements.iter().enumerate() {
+        session.bind("", name, &Vec::from_iter(values(statement)), &formats, Formats::default()).await?;
+        output.describe(session.describe_portal("")?);
+        let later = &statements[place + 1..];
+        if let Some((last, _)) = later.last() {
+            if session.begin_foreseeing() {
+                let mut later = later.iter();
+                later.all(|(name, it)| session.foresee((name, None), &Vec::from_iter(values(it)), &formats));
+            }
+            if session.is_between_transactions() {
+                session.note_whole_pipeline((last, None));
+            }
+        }
+        session.execute("", 0, later.is_empty(), output).await?;
+    }
+    session.sync(output).await
+}
+
+fn values(statement: &Statement) -> impl Iterator<Item = Option<&[u8]>> {
+    statement.parameters.iter().map(|it| it.value.as_deref().map(str::as_bytes))
 }
 
 /// Stands for a socket's buffer, so a session can take back just what it could there. It holds events as JSON.

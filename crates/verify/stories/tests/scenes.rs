@@ -1,0 +1,3 @@
+fn main() -> anyhow::Result<std::process::ExitCode> {
+    stories::scenes::run()
+}
