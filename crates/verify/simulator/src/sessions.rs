@@ -70,10 +70,14 @@ pub struct Gateways(Engines);
 
 impl Gateways {
     pub fn add(&self, cluster: &mut crate::Cluster, bulk_sizes: BulkSizes) -> Rc<Engine> {
-        let (clock, dice) = (cluster.clock(), Dice::new(self.0.borrow().len() as u64).into());
+        self.add_on(cluster.add_gateway(), cluster.clock(), bulk_sizes)
+    }
+
+    pub fn add_on(&self, database: Database, clock: Clock, bulk_sizes: BulkSizes) -> Rc<Engine> {
+        let dice = Dice::new(self.0.borrow().len() as u64).into();
         let host =
             Host { clock, dice, started_micros: 1_800_000_000_000_000, bulk_sizes, peers: self.0.clone() };
-        let engine = Engine::new(cluster.add_gateway(), Rc::new(host));
+        let engine = Engine::new(database, Rc::new(host));
         self.0.borrow_mut().push(Rc::downgrade(&engine));
         engine
     }

@@ -6,6 +6,7 @@
 
 mod configuration;
 mod driver;
+mod metering;
 mod recording;
 mod remote;
 mod reply;

@@ -12,6 +12,7 @@ mod connection;
 mod history;
 mod invention;
 mod judge;
+mod meetings;
 mod migrations;
 mod performance;
 mod reference;
@@ -36,9 +37,10 @@ use clap::Parser;
 
 use self::history::History;
 use self::judge::Verdict;
+use self::meetings::Meetings;
 use self::performance::Performance;
 use self::reference::Reference;
-use self::scene::Scene;
+use self::scene::{Reading, Scene};
 use self::tables::State;
 
 #[derive(Parser)]
@@ -54,9 +56,9 @@ struct Options {
     seconds: Option<u64>,
     #[arg(long, default_value_t = 6)]
     threads: usize,
-    /// Leave failing scenes as they are.
+    /// Do not shrink the scenes whose complaint has this word, such as `index`.
     #[arg(long)]
-    no_shrinking: bool,
+    unshrunk: Vec<String>,
     /// Write each failure's story into this folder, and print only a line for it.
     #[arg(long)]
     stories: Option<PathBuf>,
@@ -79,6 +81,7 @@ pub fn run() -> Result<ExitCode> {
     let options = Options::parse();
     options.stories.iter().try_for_each(std::fs::create_dir_all)?;
     let (next, began, totals) = (AtomicU64::new(0), Instant::now(), Mutex::new(BTreeMap::<_, u64>::new()));
+    let meetings = Mutex::default();
     let is_over = || options.seconds.is_some_and(|it| began.elapsed() > Duration::from_secs(it));
     let work = || -> Result<()> {
         loop {
@@ -86,7 +89,7 @@ pub fn run() -> Result<ExitCode> {
             if place >= options.count || is_over() {
                 return Ok(());
             }
-            let outcome = examine(options.seed + place, &options)?;
+            let outcome = examine(options.seed + place, &options, &meetings)?;
             *totals.lock().expect("no thread panics").entry(outcome).or_default() += 1;
         }
     };
@@ -96,19 +99,23 @@ pub fn run() -> Result<ExitCode> {
         threads.into_iter().try_for_each(|it| it.join().expect("a scene's panic is caught"))
     })?;
     let totals = totals.into_inner()?;
-    println!("In {:.0} s: {totals:?}", began.elapsed().as_secs_f64());
+    println!("{}\nIn {:.0} s: {totals:?}", meetings.into_inner()?, began.elapsed().as_secs_f64());
     Ok(if totals.keys().all(|it| ["right", "undecided"].contains(it)) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 /// Returns what to count the scene as.
-fn examine(seed: u64, options: &Options) -> Result<&'static str> {
+fn examine(seed: u64, options: &Options, meetings: &Mutex<Meetings>) -> Result<&'static str> {
     let (mut scene, reference) = (invention::invent(seed), &mut None);
-    let kind = match try_scene(&scene, reference).0 {
+    let (finding, performance) = try_scene(&scene, reference);
+    if let Some(records) = performance.and_then(|it| it.records) {
+        meetings.lock().expect("no thread panics").note(&scene, &records);
+    }
+    let kind = match finding {
         Finding::Nothing => return Ok("right"),
         Finding::NoVerdict => return Ok("undecided"),
         Finding::Fault(complaint) => complaint.kind,
     };
-    if !options.no_shrinking {
+    if !options.unshrunk.iter().any(|it| kind.contains(it.as_str())) {
         scene = shrinking::shrink(scene, |it| matches!(try_scene(it, reference).0, Finding::Fault(it) if it.kind == kind));
     }
     let (Finding::Fault(complaint), performance) = try_scene(&scene, reference) else {
@@ -142,11 +149,11 @@ fn assess(scene: &Scene, performance: &mut Performance, reference: &mut Option<R
     if let Some(refusal) = refusals.find(|it| ["XX", "08", "40003"].iter().any(|class| it.code.starts_with(class))) {
         return fault("an internal error", refusal.to_string());
     }
-    let Some(records) = &performance.records.take() else {
+    let Some(records) = &performance.records else {
         return fault("an endless wait", "A client is never answered.".into());
     };
-    let (last, ids) = State::read(&connection::must(&mut performance.server, &mut performance.keeper, &State::query())?);
-    if let Some(complaint) = rules::failed_audit(scene, performance)? {
+    let (last, ids) = State::read(&connection::must(&mut performance.server, &mut performance.keeper, &State::query(Reading::Tested))?);
+    if let Some(complaint) = rules::failed_audit(scene, &mut performance.server, &mut performance.keeper)? {
         return Ok(Finding::Fault(complaint));
     }
     let history = History { scene, records, last, ids };

@@ -13,9 +13,11 @@ use futures_util::{FutureExt, StreamExt};
 use session::{BulkSizes, Client, Completion, Engine, Exchange, Formats, OutputColumn, Session, Stride};
 use simulator::{Clock, Cluster, Gateways};
 use tokio::sync::mpsc::{Receiver, Sender, channel};
+use transaction::Database;
 use types::{Environment, Error, Value};
 
 use crate::configuration::{Configuration, GENERAL_SETTINGS, Word};
+use crate::metering::Meter;
 use crate::reply::{Event, Refusal, Reply, type_name};
 use crate::server::{Link, Request, Server};
 use crate::story::Statement;
@@ -39,7 +41,8 @@ pub fn tiny_sizes() -> BulkSizes {
 pub struct Simulated {
     /// The sessions, and each gateway's background work.
     tasks: FuturesUnordered<LocalBoxFuture<'static, ()>>,
-    engines: BTreeMap<usize, Rc<Engine>>,
+    engines: BTreeMap<usize, (Rc<Engine>, Database)>,
+    pub meter: Rc<Meter>,
     gateways: Gateways,
     cluster: Cluster,
     sizes: BulkSizes,
@@ -54,8 +57,8 @@ impl Simulated {
     }
 
     pub fn on(cluster: Cluster, sizes: BulkSizes, is_general: bool) -> Simulated {
-        let (tasks, engines, gateways) = Default::default();
-        Simulated { tasks, engines, gateways, cluster, sizes, is_general, sessions_opened: 0 }
+        let (tasks, engines, meter, gateways) = Default::default();
+        Simulated { tasks, engines, meter, gateways, cluster, sizes, is_general, sessions_opened: 0 }
     }
 
     pub fn clock(&self) -> Clock {
@@ -70,10 +73,11 @@ impl Server for Simulated {
         user: Option<&str>,
         database: Option<&str>,
     ) -> LocalBoxFuture<'static, Result<Box<dyn Link>, Refusal>> {
-        let engine = self.engines.entry(gateway).or_insert_with(|| {
-            let engine = self.gateways.add(&mut self.cluster, self.sizes);
+        let (engine, thread) = self.engines.entry(gateway).or_insert_with(|| {
+            let database = self.cluster.add_gateway();
+            let engine = self.gateways.add_on(database.clone(), self.cluster.clock(), self.sizes);
             self.tasks.push(engine.clone().tidy().boxed_local());
-            engine
+            (engine, database)
         });
         let mut startup =
             vec![("user", user.unwrap_or(FIRST_NAME)), ("database", database.unwrap_or(FIRST_NAME))];
@@ -88,7 +92,13 @@ impl Server for Simulated {
                 _ = outbox.send(Err(error.into())).await;
             }
         };
-        self.tasks.push(serving.boxed_local());
+        let (mut serving, meter) = (Box::pin(serving), self.meter.clone());
+        let (thread, process_id) = (thread.clone(), self.sessions_opened);
+        self.tasks.push(Box::pin(poll_fn(move |task| {
+            let progress = serving.poll_unpin(task);
+            meter.read(gateway, &thread, process_id);
+            progress
+        })));
         let mut link = Channels { requests, replies };
         Box::pin(async move { link.receive().await.map(|_| Box::new(link) as _) })
     }

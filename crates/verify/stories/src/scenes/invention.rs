@@ -39,7 +39,7 @@ pub fn invent(seed: u64) -> Scene {
     };
     let mut frames = favourites(dice, &FRAMES, 0..=3);
     frames.extend(vec![Frame::Bare; dice.between(1..=5)]);
-    let migrations = if dice.percent(35) { favourites(dice, &MIGRATIONS, 1..=3) } else { Vec::new() };
+    let migrations = if dice.percent(40) { favourites(dice, &MIGRATIONS, 1..=2) } else { Vec::new() };
     let foundation = migrations.contains(&Migration::Foundation).then(|| dice.pick(&FOUNDATIONS));
     let mut architect = Architect { dice: dice.fork(), tables: &taste.tables, foundation, indexes: Vec::new() };
     let schema = Schema {
@@ -52,7 +52,7 @@ pub fn invent(seed: u64) -> Scene {
         has_postgresql_read_committed,
         tiny_sizes,
         is_hot: is_crowd || dice.percent(30),
-        rehearsals: if dice.percent(if is_crowd { 40 } else { 15 }) { dice.between(1..=4) } else { 0 },
+        rehearsals: if dice.percent(if is_crowd { 12 } else { 4 }) { dice.between(1..=7) } else { 0 },
         schema,
         clients: Vec::new(),
         transactions: Vec::new(),
@@ -63,10 +63,11 @@ pub fn invent(seed: u64) -> Scene {
         scene.schema.partitioned = None;
     }
     add_clients(&mut scene, dice, is_crowd);
-    let forms = Vec::from_iter((0..dice.between(2..=5)).map(|_| dice.number()));
+    let forms = Vec::from_iter((0..dice.between(3..=8)).map(|_| dice.number()));
     let opening = is_crowd.then(|| dice.number());
+    let length = dice.between(3..=7);
     for client in 0..scene.clients.len() {
-        for _ in 0..dice.between(1..=if is_crowd { 2 } else { 3 }) {
+        for _ in 0..length {
             let (form, values) = (Dice::new(dice.pick(&forms)), dice.fork());
             let is_whole = dice.percent(if is_crowd && client > 0 { 90 } else if is_crowd { 10 } else { 35 });
             let first_mark = 1 + scene.steps().count() as i32;
@@ -76,9 +77,11 @@ pub fn invent(seed: u64) -> Scene {
         }
     }
     for migration in migrations {
-        add_migration(&mut scene, dice, architect.steps(migration));
+        let steps = (0..dice.between(1..=length)).flat_map(|_| architect.steps(migration)).collect();
+        add_migration(&mut scene, dice, steps);
     }
     schedule(&mut scene, dice);
+    scene.transactions.sort_by_key(|it| it.steps[0].lines[0].at);
     scene
 }
 
@@ -177,17 +180,29 @@ fn schedule(scene: &mut Scene, dice: &mut Dice) {
         queues.retain(|it| !it.is_empty());
         !queues.is_empty()
     } {
-        let places = [(); 3].map(|()| dice.between(0..=queues.len() - 1));
+        // A client with more left to send is picked more often, so that all end at about the same time.
+        let tickets = Vec::from_iter((0..queues.len()).flat_map(|place| vec![place; queues[place].len()]));
+        let places = [(); 2].map(|()| dice.pick(&tickets));
         let place = places.into_iter().find(|&place| !queues[place][0].1).unwrap_or(places[0]);
         let (time, is_commit) = queues[place].remove(0);
+        // Others tend to arrive just before a commit.
+        if is_commit && dice.percent(50) {
+            for queue in queues.iter_mut().enumerate().filter(|it| it.0 != place).map(|it| it.1) {
+                if queue.first().is_some_and(|it| !it.1) && dice.percent(60) {
+                    now += dice.micros(10..=3000);
+                    *queue.remove(0).0 = now;
+                }
+            }
+        }
         let is_at_once = dice.percent(percent_at_once) && !(is_commit && dice.percent(50));
         now += if is_at_once { dice.micros(10..=1500) } else { dice.millis(3..=24) };
         *time = now;
     }
     if dice.percent(15) {
-        for _ in 0..dice.between(1..=4) {
+        for _ in 0..dice.between(2..=12) {
             let at = Duration::from_micros(dice.between(0..=now.as_micros() as u64 + 3000));
             scene.cancels.push((dice.between(0..=scene.clients.len() - 1), at));
         }
+        scene.cancels.sort_by_key(|it| it.1);
     }
 }

@@ -177,7 +177,8 @@ impl Architect<'_> {
                 let manner = self.dice.pick(&["", " CONCURRENTLY"]);
                 let (needed, create, of_index) = self.index(manner);
                 (definitions, audit) = (needed, Some(of_index));
-                ("new index", vec![create])
+                let removal = self.indexes.last().map(|name| format!("DROP INDEX{manner} {name}"));
+                ("new index", [create].into_iter().chain(removal.filter(|_| self.dice.percent(60))).collect())
             }
             (Migration::Constraint, _) => {
                 let (name, validity) = (format!("{EXTRA}{number}"), self.dice.pick(&["", " NOT VALID"]));

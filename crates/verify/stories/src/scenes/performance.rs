@@ -1,6 +1,8 @@
 //! Runs a scene on the simulated cluster, and records what each client sent and was told.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -8,9 +10,10 @@ use futures_util::future::{join, join_all};
 use simulator::{Clock, Cluster};
 
 use super::connection::{Answer, DATABASE, answer, answers, ask, connect, finish, must, statement};
-use super::scene::{CLERK, Client, Delivery, Level, Line, Reading, Scene, TABLES, Transaction};
+use super::scene::{ACCOUNTS, CLERK, COUNTERS, Client, Delivery, ITEMS, JOBS, Level, Line, Reading, Scene, Transaction};
 use super::tables::{State, definitions};
 use crate::driver::Driver;
+use crate::metering::Meter;
 use crate::reply::{self, Refusal, Reply};
 use crate::simulated::Simulated;
 use crate::story::Statement;
@@ -43,6 +46,7 @@ pub struct Record {
     pub is_committed: bool,
     /// The error that ended it.
     pub refusal: Option<Refusal>,
+    pub risen_metrics: BTreeSet<String>,
 }
 
 #[derive(Default)]
@@ -82,6 +86,7 @@ pub struct Performance {
 
 struct Stage {
     clock: Clock,
+    meter: Rc<Meter>,
     opened: protocol::Time,
     events: Cell<u32>,
     exchanges: RefCell<Vec<Exchange>>,
@@ -89,6 +94,7 @@ struct Stage {
 
 struct Actor {
     client: usize,
+    process_id: i32,
     driver: Driver,
 }
 
@@ -106,45 +112,51 @@ pub fn perform(scene: &Scene) -> Result<Performance> {
         must(&mut server, &mut founder, &format!("ALTER DATABASE {DATABASE} SET ledgerline.read_committed = 'postgresql'"))?;
     }
     let mut keeper = connect(&mut server, 0, None, Some(DATABASE), false)?;
-    let mut preparations = definitions(scene, Reading::Tested);
+    let mut preparations = vec![definitions(scene, Reading::Tested).join(";\n    ")];
     preparations.extend(filling(scene));
     preparations.iter().try_for_each(|text| must(&mut server, &mut keeper, text).map(drop))?;
 
-    let (mut actors, mut pids) = (Vec::new(), Vec::new());
+    let mut actors = Vec::new();
     for (place, client) in scene.clients.iter().enumerate() {
         let user = client.is_clerk.then_some(CLERK);
         let mut driver = connect(&mut server, client.gateway, user, Some(DATABASE), client.prepares)?;
-        let pid = must(&mut server, &mut driver, "SELECT pg_backend_pid()")?;
-        pids.push(reply::value(&pid).context("a session has no process id")?.to_owned());
+        let told = must(&mut server, &mut driver, "SELECT pg_backend_pid()")?;
+        let process_id = reply::value(&told).context("a session has no process id")?.parse()?;
         settings(client).iter().try_for_each(|text| must(&mut server, &mut driver, text).map(drop))?;
-        actors.push(Actor { client: place, driver });
+        actors.push(Actor { client: place, process_id, driver });
     }
-    rehearse(scene, &mut server, &mut actors, &mut keeper)?;
+    for _ in 0..scene.rehearsals {
+        rehearse(scene, &mut server, &mut actors, &mut keeper)?;
+    }
+    server.meter.is_on.set(true);
+    let (stage, process_ids) = (&Stage::open(&server), Vec::from_iter(actors.iter().map(|it| it.process_id)));
+    let cancel = async {
+        for &(client, at) in &scene.cancels {
+            stage.wait_until(at).await;
+            let text = format!("SELECT pg_cancel_backend({})", process_ids[client]);
+            let shown = statement(&format!("SELECT pg_cancel_backend({{{}.pid}})", name_of(client)), None);
+            _ = stage.exchange(scene.clients.len(), shown, false, keeper.run(statement(&text, None))).await;
+        }
+    };
+    let records = finish(&mut server, join(play(stage, &scene.transactions, &mut actors), cancel)).map(|it| it.0);
+    server.meter.is_on.set(false);
+    Ok(Performance { preparations, exchanges: stage.exchanges.take(), records, server, keeper })
+}
 
-    let stage = &Stage::open(server.clock());
-    let play = async |actor: &mut Actor| {
+/// Gives a record for each transaction.
+async fn play(stage: &Stage, transactions: &[Transaction], actors: &mut [Actor]) -> Vec<Record> {
+    let play_part = async |actor: &mut Actor| {
         let mut records = Vec::new();
-        for (place, transaction) in scene.transactions.iter().enumerate() {
+        for (place, transaction) in transactions.iter().enumerate() {
             if transaction.client == actor.client {
                 records.push((place, actor.run(stage, transaction).await));
             }
         }
         records
     };
-    let cancel = async {
-        for &(client, at) in &scene.cancels {
-            stage.wait_until(at).await;
-            let text = format!("SELECT pg_cancel_backend({})", pids[client]);
-            let shown = statement(&format!("SELECT pg_cancel_backend({{{}.pid}})", name_of(client)), None);
-            _ = stage.exchange(scene.clients.len(), shown, false, keeper.run(statement(&text, None))).await;
-        }
-    };
-    let records = finish(&mut server, join(join_all(actors.iter_mut().map(play)), cancel)).map(|(records, ())| {
-        let mut records = Vec::from_iter(records.into_iter().flatten());
-        records.sort_by_key(|it| it.0);
-        records.into_iter().map(|it| it.1).collect()
-    });
-    Ok(Performance { preparations, exchanges: stage.exchanges.take(), records, server, keeper })
+    let mut records = Vec::from_iter(join_all(actors.iter_mut().map(play_part)).await.into_iter().flatten());
+    records.sort_by_key(|it| it.0);
+    records.into_iter().map(|it| it.1).collect()
 }
 
 /// A client's name in a story, where `a` sets the scene.
@@ -154,33 +166,29 @@ pub fn name_of(client: usize) -> char {
 
 /// In pieces that are too small for the routes of bulk work.
 fn filling(scene: &Scene) -> Vec<String> {
-    State::first(&scene.schema).insertions(if scene.tiny_sizes.is_some() { 3 } else { usize::MAX })
+    let most_rows = if scene.tiny_sizes.is_some() { 3 } else { usize::MAX };
+    State::first(&scene.schema).insertions(most_rows, Reading::Tested)
 }
 
-/// Runs the transactions one at a time, and then puts the first rows back.
+/// Runs the transactions that can be repeated, and then puts the first rows back.
 fn rehearse(scene: &Scene, server: &mut Simulated, actors: &mut [Actor], keeper: &mut Driver) -> Result<()> {
-    if scene.rehearsals == 0 {
-        return Ok(());
-    }
-    let stage = Stage { opened: protocol::Time::ZERO, ..Stage::open(server.clock()) };
     let repeatable = |it: &&Transaction| it.steps.iter().all(|it| !it.traits.changes_schema && !it.has("prepare"));
-    for _ in 0..scene.rehearsals {
-        for transaction in scene.transactions.iter().filter(repeatable) {
-            finish(server, actors[transaction.client].run(&stage, transaction)).context("a rehearsal waits")?;
-        }
-    }
-    for table in TABLES.iter().rev() {
+    let (stage, transactions) = (Stage::open(server), Vec::from_iter(scene.transactions.iter().filter(repeatable).cloned()));
+    finish(server, play(&stage, &transactions, actors)).context("a rehearsal never ends")?;
+    for table in [ITEMS, JOBS, ACCOUNTS] {
         let one = format!("DELETE FROM {table} WHERE id = (SELECT min(id) FROM {table})");
         if ask(server, keeper, &format!("DELETE FROM {table}"))?.is_err() {
             while answers(&must(server, keeper, &one)?).concat() != ["DELETE 0"] {}
         }
     }
+    must(server, keeper, &format!("DELETE FROM {COUNTERS}"))?;
     filling(scene).iter().try_for_each(|text| must(server, keeper, text).map(drop))
 }
 
 impl Stage {
-    fn open(clock: Clock) -> Stage {
-        Stage { opened: clock.now(), clock, events: Cell::new(0), exchanges: RefCell::default() }
+    fn open(server: &Simulated) -> Stage {
+        let (clock, meter) = (server.clock(), server.meter.clone());
+        Stage { opened: clock.now(), clock, meter, events: Cell::new(0), exchanges: RefCell::default() }
     }
 
     fn now(&self) -> Duration {
@@ -236,6 +244,7 @@ impl Actor {
             }
         }
         record.span = Span { start, end: stage.next_event() };
+        record.risen_metrics = stage.meter.take(self.process_id);
         record
     }
 

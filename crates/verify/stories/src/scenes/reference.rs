@@ -69,7 +69,7 @@ impl Reference {
     fn try_out(&mut self, state: &State, script: &Script) -> Result<Option<Outcome>> {
         let Reference { server, driver, .. } = self;
         must(server, driver, "BEGIN")?;
-        for insertion in state.insertions(usize::MAX) {
+        for insertion in state.insertions(usize::MAX, Reading::Plain) {
             if ask(server, driver, &insertion)?.is_err() {
                 return Ok(None);
             }
@@ -84,7 +84,7 @@ impl Reference {
         }
         let mut changes = Changes::default();
         if answers.last().is_none_or(Result::is_ok) {
-            let rows = must(server, driver, &format!("RESET ROLE; {}", State::query()))?;
+            let rows = must(server, driver, &format!("RESET ROLE; {}", State::query(Reading::Plain)))?;
             changes = State::read(&rows).0.changes_since(state);
         }
         Ok(Some(Outcome { answers, changes }))

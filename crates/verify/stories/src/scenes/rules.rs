@@ -5,8 +5,10 @@ use anyhow::Result;
 use super::Complaint;
 use super::connection::{answer, ask, must};
 use super::history::History;
-use super::performance::{Performance, Span, name_of};
+use super::performance::{Span, name_of};
 use super::scene::{Audit, Delivery, Kind, Scene, Step};
+use crate::driver::Driver;
+use crate::server::Server;
 
 pub fn first_breach(history: &History) -> Option<Complaint> {
     let rules = [needless_error, ids_against_time, hidden_drawer];
@@ -76,8 +78,7 @@ fn hidden_drawer(history: &History, place: usize) -> Option<Complaint> {
 }
 
 /// The first index that disagrees with its table, or constraint that does not hold.
-pub fn failed_audit(scene: &Scene, performance: &mut Performance) -> Result<Option<Complaint>> {
-    let Performance { server, keeper, .. } = performance;
+pub fn failed_audit(scene: &Scene, server: &mut dyn Server, keeper: &mut Driver) -> Result<Option<Complaint>> {
     let of_schema = scene.schema.additions.iter().map(|it| &it.audit);
     for audit in of_schema.chain(scene.steps().map(|it| &it.audit)).flatten() {
         let mut rows = |query: &str| -> Result<_> {

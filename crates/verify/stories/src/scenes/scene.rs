@@ -32,7 +32,7 @@ pub struct Scene {
     pub tiny_sizes: Option<BulkSizes>,
     /// Whether a row is hot, and gets groups, from the first wait on.
     pub is_hot: bool,
-    /// How often the transactions run one at a time beforehand, so that the gateways learn to predict them.
+    /// How often it is played beforehand, so that the gateways learn to predict it and know its contested rows.
     pub rehearsals: u32,
     pub schema: Schema,
     pub clients: Vec<Client>,

@@ -9,6 +9,15 @@ const STORY_PACE: Duration = Duration::from_millis(25);
 
 /// Repeats until nothing more can go.
 pub fn shrink(mut scene: Scene, mut still_fails: impl FnMut(&Scene) -> bool) -> Scene {
+    for size in [16, 8, 4, 2] {
+        for start in (0..scene.transactions.len()).step_by(size).rev() {
+            let mut simpler = scene.clone();
+            simpler.transactions.drain(start..scene.transactions.len().min(start + size));
+            if !simpler.transactions.is_empty() && still_fails(&simpler) {
+                scene = simpler;
+            }
+        }
+    }
     loop {
         let mut has_shrunk = false;
         for simplify in [without_transaction, without_step, without_addition, with_plainer_setting, with_plainer_client, with_plainer_delivery] {

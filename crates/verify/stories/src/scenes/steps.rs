@@ -263,13 +263,16 @@ impl Author<'_> {
 
     /// A call of an immutable function, which in the plain reading is volatile and so is really called.
     fn function(&mut self) -> String {
-        const VALUES: [&str; 12] = [
-            "word", "length(word)", "word::int", "upper(word)", "10 / (length(word) - 3)", "99999", "'none'", "1.5", "NULL",
-            "current_schema()", "to_regclass(word) IS NULL", "0",
-        ];
+        const TEXTS: [&str; 6] =
+            ["word", "upper(word)", "'none'", "current_schema()::text", "to_regclass(word)::text", "NULL"];
+        const NUMBERS: [&str; 6] = ["length(word)", "word::int", "10 / (length(word) - 3)", "99999", "1.5", "0"];
         self.note("immutable function");
-        let [first, second, third] = [(); 3].map(|()| self.form.pick(&VALUES));
-        let result = self.form.pick(&["text", "text", "smallint", "numeric"]);
+        let result = self.form.pick(&["text", "text", "smallint", "smallint", "int", "numeric"]);
+        let [first, second, third] = [(); 3].map(|()| match (result == "text") == self.form.percent(85) {
+            true => self.form.pick(&TEXTS).to_owned(),
+            false => format!("({})::{result}", self.form.pick(&NUMBERS)),
+        });
+        let first = if self.form.percent(40) { self.form.pick(&NUMBERS).to_owned() } else { first };
         let options = self.form.pick(&["", "", " STRICT", " SET search_path = pg_catalog"]);
         let handler = match self.form.pick(&["", "others", "data_exception", "division_by_zero"]) {
             "" => String::new(),

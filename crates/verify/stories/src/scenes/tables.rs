@@ -27,6 +27,12 @@ pub struct Changes {
     pub entries: Vec<i32>,
 }
 
+/// A scan of a table asks storage about each of 256 buckets. The judge reads the reference's tables so often that
+/// they have a constant column, whose index has all rows in one bucket. No statement of a scene names it.
+fn all_rows(table: Table, reading: Reading) -> String {
+    if reading == Reading::Plain { format!("{table} WHERE shelf = 0") } else { table.into() }
+}
+
 /// The statements that create a scene's objects.
 pub fn definitions(scene: &Scene, reading: Reading) -> Vec<String> {
     let Schema { has_citext, partitioned, additions, .. } = &scene.schema;
@@ -43,6 +49,9 @@ pub fn definitions(scene: &Scene, reading: Reading) -> Vec<String> {
         }
     }
     all.push(format!("CREATE TABLE {ENTRIES} (id bigserial PRIMARY KEY, mark int)"));
+    for table in TABLES.into_iter().chain([ENTRIES]).filter(|_| reading == Reading::Plain) {
+        all.push(format!("ALTER TABLE {table} ADD shelf int NOT NULL DEFAULT 0; CREATE INDEX ON {table} (shelf)"));
+    }
     let of_additions = additions.iter().flat_map(|it| &it.definitions);
     for text in of_additions.chain(scene.steps().flat_map(|it| &it.definitions)).map(|it| reading.of(it)) {
         if !text.is_empty() && !all.contains(&text) {
@@ -72,9 +81,9 @@ impl State {
     }
 
     /// The query whose answer [`State::read`] takes.
-    pub fn query() -> String {
-        let of = |table| format!("SELECT '{table}', id, kind, amount, label::text, code, mark, length(pad) FROM {table}");
-        let entries = format!("SELECT '{ENTRIES}', id, 0, 0, '', 0, mark, 0 FROM {ENTRIES}");
+    pub fn query(reading: Reading) -> String {
+        let of = |table| format!("SELECT '{table}', id, kind, amount, label::text, code, mark, length(pad) FROM {}", all_rows(table, reading));
+        let entries = format!("SELECT '{ENTRIES}', id, 0, 0, '', 0, mark, 0 FROM {}", all_rows(ENTRIES, reading));
         format!("{} UNION ALL {entries}", TABLES.map(of).join(" UNION ALL "))
     }
 
@@ -101,7 +110,7 @@ impl State {
     }
 
     /// The statements that fill empty tables with it. What triggers write meanwhile is replaced afterwards.
-    pub fn insertions(&self, most_rows: usize) -> Vec<String> {
+    pub fn insertions(&self, most_rows: usize, reading: Reading) -> Vec<String> {
         let mut all = Vec::new();
         for table in TABLES {
             let rows = Vec::from_iter(self.rows.iter().filter(|it| it.0.0 == table).map(|it| it.1.as_str()));
@@ -109,7 +118,7 @@ impl State {
                 all.push(format!("INSERT INTO {table} ({COLUMNS}) VALUES {}", rows.join(", ")));
             }
         }
-        all.push(format!("DELETE FROM {ENTRIES}"));
+        all.push(format!("DELETE FROM {}", all_rows(ENTRIES, reading)));
         if !self.entries.is_empty() {
             all.push(format!("INSERT INTO {ENTRIES} (mark) SELECT unnest(ARRAY{:?})", self.entries));
         }

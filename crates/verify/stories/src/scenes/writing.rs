@@ -48,7 +48,7 @@ pub fn story(seed: u64, scene: &Scene, performance: &Performance, complaint: &Co
         let (changed, shared) = (sizes.changed_bytes, sizes.shared_table_bytes);
         text += &format!("\\except large: bulk work begins at {changed} bytes of changes, and {shared} of a load\n");
     }
-    text += &format!("{};\n--> ok\n", performance.preparations.join(";\n    ").replace("\nEND", "\n    END"));
+    text.extend(performance.preparations.iter().map(|it| format!("{it};\n--> ok\n")));
     for (place, client) in scene.clients.iter().enumerate() {
         if performance.exchanges.iter().any(|it| it.client == place) {
             let (name, user) = (name_of(place), if client.is_clerk { format!(" user={CLERK}") } else { String::new() });
