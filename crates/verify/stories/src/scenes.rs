@@ -153,10 +153,10 @@ fn assess(scene: &Scene, performance: &mut Performance, reference: &mut Option<R
         return fault("an endless wait", "A client is never answered.".into());
     };
     let (last, ids) = State::read(&connection::must(&mut performance.server, &mut performance.keeper, &State::query(Reading::Tested))?);
-    if let Some(complaint) = rules::failed_audit(scene, &mut performance.server, &mut performance.keeper)? {
+    let history = History { scene, records, last, ids };
+    if let Some(complaint) = rules::failed_audit(&history, &mut performance.server, &mut performance.keeper)? {
         return Ok(Finding::Fault(complaint));
     }
-    let history = History { scene, records, last, ids };
     Ok(match (judge::judge(&history, Reference::for_scene(scene, reference)?)?, rules::first_breach(&history)) {
         (Verdict::Wrong(details), _) => return fault("a wrong answer", details),
         (_, Some(complaint)) => Finding::Fault(complaint),

@@ -6,8 +6,8 @@ use session::BulkSizes;
 use simulator::Dice;
 
 use super::migrations::{Architect, FOUNDATIONS, MIGRATIONS, Migration};
-use super::scene::{ACCOUNTS, COUNTERS, Client, Delivery, ITEMS, JOBS, Kind, Level, Scene, Schema, Step, Transaction};
-use super::statements::{Author, Taste, VERBS, Verb};
+use super::scene::{ACCOUNTS, COUNTERS, Client, Delivery, ITEMS, JOBS, Kind, Level, Line, Scene, Schema, Step, Table, Transaction};
+use super::statements::{Author, TESTS, Taste, VERBS, Verb};
 use super::steps::{FRAMES, Frame};
 use crate::simulated::tiny_sizes;
 
@@ -16,32 +16,67 @@ fn favourites<T: Clone>(dice: &mut Dice, items: &[T], count: std::ops::RangeIncl
     (0..dice.between(count)).map(|_| dice.pick(items)).collect()
 }
 
+/// What kind of traffic a scene has.
+#[derive(Clone, Copy, PartialEq)]
+enum Style {
+    Mixed,
+    /// A crowd at one gateway thread sends whole transactions to a row that another client often holds.
+    Crowd,
+    /// A crowd that repeats a few prepared transactions by key, so that the gateway learns to predict them.
+    Regulars,
+}
+
+/// How a scene's transactions are built.
+struct Habits {
+    frames: Vec<Frame>,
+    lengths: Vec<i32>,
+    /// The table at which most transactions take a turn early on.
+    meeting_place: Option<Table>,
+    percent_with_census: u32,
+}
+
 pub fn invent(seed: u64) -> Scene {
     let dice = &mut Dice::new(seed);
-    // A crowd at one thread sends whole transactions, which is what groups and forecasts are for.
-    let is_crowd = dice.percent(25);
-    let has_postgresql_read_committed = dice.percent(if is_crowd { 10 } else { 45 });
-    let tiny_sizes = dice.percent(35).then(|| BulkSizes {
+    let style = dice.pick(&[Style::Mixed, Style::Mixed, Style::Mixed, Style::Mixed, Style::Crowd, Style::Crowd, Style::Regulars]);
+    let is_mixed = style == Style::Mixed;
+    let tiny_sizes = dice.percent(if is_mixed { 35 } else { 10 }).then(|| BulkSizes {
         changed_bytes: dice.pick(&[2 << 10, 4 << 10, 16 << 10]),
         shared_table_bytes: dice.pick(&[512, 2 << 10]),
         least_bytes_for_files: dice.pick(&[256, 32 << 20]),
         ..tiny_sizes()
     });
-    let mut verbs = favourites(dice, &VERBS, 2..=6);
-    verbs.extend(favourites(dice, &[Verb::Delta, Verb::Update, Verb::Lock, Verb::Read, Verb::Draw], 1..=3));
+    let migrates = dice.percent(if is_mixed { 45 } else { 15 });
+    let migrations = if migrates { favourites(dice, &MIGRATIONS, 1..=2) } else { Vec::new() };
+    let mut verbs = favourites(dice, &VERBS, 1..=4);
+    verbs.extend(favourites(dice, &[Verb::Delta, Verb::Delta, Verb::Update, Verb::Lock, Verb::Draw], 1..=3));
     let taste = Taste {
         verbs,
-        tables: favourites(dice, &[ACCOUNTS, ACCOUNTS, ITEMS, ITEMS, JOBS, COUNTERS], 1..=3),
-        keys: if is_crowd { dice.between(1..=2) } else { dice.between(1..=3) },
+        tests: favourites(dice, &TESTS, 1..=3),
+        tables: favourites(dice, &[ACCOUNTS, ACCOUNTS, ITEMS, ITEMS, JOBS, COUNTERS], 1..=2),
+        keys: dice.between(1..=3),
         rows: dice.pick(&[3, 4, 6, 6, 14, 36]),
-        percent_by_key: if is_crowd { 85 } else { dice.pick(&[20, 50, 85]) },
+        percent_by_key: match style {
+            Style::Regulars => 100,
+            Style::Crowd => 85,
+            Style::Mixed if migrations.contains(&Migration::Index) => 30,
+            Style::Mixed => dice.pick(&[30, 60, 90]),
+        },
         has_wide_rows: tiny_sizes.is_some() && dice.percent(60),
     };
-    let mut frames = favourites(dice, &FRAMES, 0..=3);
-    frames.extend(vec![Frame::Bare; dice.between(1..=5)]);
-    let migrations = if dice.percent(40) { favourites(dice, &MIGRATIONS, 1..=2) } else { Vec::new() };
+    let mut frames = match style {
+        Style::Regulars => favourites(dice, &[Frame::Routine, Frame::Routine, Frame::With], 0..=2),
+        _ => favourites(dice, &FRAMES, usize::from(!migrates)..=2),
+    };
+    frames.extend((migrations.contains(&Migration::Constraint) && dice.percent(40)).then_some(Frame::Unchecked));
+    frames.extend(vec![Frame::Bare; dice.between(1..=3)]);
+    let habits = Habits {
+        frames,
+        lengths: favourites(dice, &[1, 1, 2, 2, 3, 4], 2..=3),
+        meeting_place: dice.percent(if is_mixed { 35 } else { 90 }).then(|| dice.pick(&[taste.tables[0], COUNTERS])),
+        percent_with_census: dice.pick(&[0, 30, 70]),
+    };
     let foundation = migrations.contains(&Migration::Foundation).then(|| dice.pick(&FOUNDATIONS));
-    let mut architect = Architect { dice: dice.fork(), tables: &taste.tables, foundation, indexes: Vec::new() };
+    let mut architect = Architect { dice: dice.fork(), tables: &taste.tables, foundation, indexes: Vec::new(), migrations: 0 };
     let schema = Schema {
         rows: taste.rows,
         has_citext: dice.percent(30),
@@ -49,76 +84,94 @@ pub fn invent(seed: u64) -> Scene {
         additions: architect.additions(),
     };
     let mut scene = Scene {
-        has_postgresql_read_committed,
+        has_postgresql_read_committed: dice.percent(if is_mixed { 50 } else { 8 }),
         tiny_sizes,
-        is_hot: is_crowd || dice.percent(30),
-        rehearsals: if dice.percent(if is_crowd { 12 } else { 4 }) { dice.between(1..=7) } else { 0 },
+        is_hot: !is_mixed || dice.percent(30),
+        rehearsals: if dice.percent(if style == Style::Regulars { 30 } else { 3 }) { dice.between(1..=2) } else { 0 },
         schema,
         clients: Vec::new(),
         transactions: Vec::new(),
         cancels: Vec::new(),
     };
-    // A constraint that only the reference's table could have would make the readings differ.
+    // The reference's table is never partitioned, and a partitioned one cannot have that constraint.
     if scene.has(Kind::Unique) {
         scene.schema.partitioned = None;
     }
-    add_clients(&mut scene, dice, is_crowd);
-    let forms = Vec::from_iter((0..dice.between(3..=8)).map(|_| dice.number()));
-    let opening = is_crowd.then(|| dice.number());
-    let length = dice.between(3..=7);
-    for client in 0..scene.clients.len() {
-        for _ in 0..length {
-            let (form, values) = (Dice::new(dice.pick(&forms)), dice.fork());
-            let is_whole = dice.percent(if is_crowd && client > 0 { 90 } else if is_crowd { 10 } else { 35 });
-            let first_mark = 1 + scene.steps().count() as i32;
-            let mut author = Author { taste: &taste, form, values, mark: String::new(), traits: Default::default(), definitions: Vec::new() };
-            let steps = write_steps(&mut author, &frames, opening, first_mark);
-            scene.transactions.push(wrap(dice, client, steps, is_whole));
-        }
-    }
+    add_clients(&mut scene, dice, style);
+    let length = if style == Style::Regulars { dice.between(6..=10) } else { dice.between(3..=7) };
+    add_transactions(&mut scene, dice, style, (&taste, &habits), length);
     for migration in migrations {
         let steps = (0..dice.between(1..=length)).flat_map(|_| architect.steps(migration)).collect();
         add_migration(&mut scene, dice, steps);
     }
-    schedule(&mut scene, dice);
+    schedule(&mut scene, dice, style);
     scene.transactions.sort_by_key(|it| it.steps[0].lines[0].at);
     scene
 }
 
-fn add_clients(scene: &mut Scene, dice: &mut Dice, is_crowd: bool) {
-    const LEVELS: [Level; 5] =
-        [Level::ReadCommitted, Level::ReadCommitted, Level::ReadCommitted, Level::RepeatableRead, Level::Serializable];
-    let (levels, gateways) = (favourites(dice, &LEVELS, 1..=2), dice.between(1..=3));
-    let (percent_prepared, percent_impatient) = (dice.pick(&[0, 50, 100]), dice.pick(&[0, 0, 0, 40]));
-    for place in 0..if is_crowd { dice.between(3..=5) } else { dice.between(2..=4) } {
-        let (setting, milliseconds) = (dice.pick(&["lock_timeout", "statement_timeout"]), dice.spread(2..=40));
+fn add_clients(scene: &mut Scene, dice: &mut Dice, style: Style) {
+    const LEVELS: [Level; 6] = {
+        use Level::*;
+        [ReadCommitted, ReadCommitted, ReadCommitted, RepeatableRead, RepeatableRead, Serializable]
+    };
+    let is_mixed = style == Style::Mixed;
+    let (levels, gateways) = (favourites(dice, &LEVELS, 1..=1 + usize::from(is_mixed)), dice.between(1..=3));
+    let percent_prepared = if style == Style::Regulars { 100 } else { dice.pick(&[0, 50, 100]) };
+    let percent_impatient = dice.pick(&[0, 0, 0, 0, 50]);
+    for place in 0..if is_mixed { dice.between(2..=4) } else { dice.between(4..=5) } {
+        let setting = dice.pick(&["lock_timeout", "statement_timeout", "statement_timeout"]);
+        let timeout = format!("SET {setting} = {}", dice.spread(2..=40));
         scene.clients.push(Client {
-            gateway: if is_crowd && place > 0 { 0 } else { dice.between(0..=gateways - 1) },
+            gateway: if !is_mixed && place > 0 { 0 } else { dice.between(0..=gateways - 1) },
             level: dice.pick(&levels),
             prepares: dice.percent(percent_prepared),
             is_clerk: dice.percent(if scene.has(Kind::Policy) { 60 } else { 3 }),
-            timeout: dice.percent(percent_impatient).then(|| format!("SET {setting} = {milliseconds}")),
+            timeout: dice.percent(percent_impatient).then_some(timeout),
         });
     }
 }
 
-/// If there is an `opening`, most transactions have a statement of that form early on, and so want the same row.
-fn write_steps(author: &mut Author, frames: &[Frame], opening: Option<u64>, first_mark: i32) -> Vec<Step> {
-    let count = author.form.pick(&[1, 1, 2, 2, 2, 3, 3, 4]);
-    let place_of_opening = author.form.pick(&[0, 0, 0, 1, 4]);
+fn add_transactions(scene: &mut Scene, dice: &mut Dice, style: Style, (taste, habits): (&Taste, &Habits), length: usize) {
+    let count = if style == Style::Regulars { dice.between(2..=3) } else { dice.between(4..=10) };
+    let forms = Vec::from_iter((0..count).map(|_| dice.number()));
+    for client in 0..scene.clients.len() {
+        for _ in 0..length {
+            let (form, values) = (Dice::new(dice.pick(&forms)), dice.fork());
+            let (mark, traits, definitions) = Default::default();
+            let mut author = Author { taste, form, values, mark, traits, definitions };
+            let steps = write_steps(&mut author, habits, style, 1 + scene.steps().count() as i32);
+            let is_whole = dice.percent(match (style, client) {
+                (Style::Mixed, _) if steps.len() == 1 => 60,
+                (Style::Mixed, _) => 25,
+                (_, 0) => 10,
+                _ => 95,
+            });
+            let transaction = match style {
+                Style::Regulars if is_whole => {
+                    let transaction = wrap(&mut author.form, client, steps, true);
+                    Transaction { delivery: Delivery::Pipeline, ..transaction }
+                }
+                _ => wrap(dice, client, steps, is_whole),
+            };
+            scene.transactions.push(transaction);
+        }
+    }
+}
+
+fn write_steps(author: &mut Author, habits: &Habits, style: Style, first_mark: i32) -> Vec<Step> {
+    let mut count = author.form.pick(&habits.lengths);
+    let opening = habits.meeting_place.filter(|_| author.form.percent(80)).map(|table| (author.form.pick(&[0, 0, 0, 1]), table));
+    let has_census = count > 1 && author.form.percent(habits.percent_with_census);
+    count += i32::from(opening.is_some()) + i32::from(has_census);
     let write = |place: i32| {
         let mark = first_mark + place;
         author.mark = mark.to_string();
-        let lines = match opening.filter(|_| place == place_of_opening) {
-            Some(opening) => {
-                let own = std::mem::replace(&mut author.form, Dice::new(opening));
-                let (verb, table) = (author.form.pick(&[Verb::Delta, Verb::Update, Verb::Lock]), author.table());
-                let text = author.statement_of(verb, table).text;
-                author.form = own;
-                vec![super::scene::Line { text, ..Default::default() }]
-            }
-            None => {
-                let frame = author.form.pick(frames);
+        let line = |text| vec![Line { text, ..Line::default() }];
+        let lines = match opening {
+            Some((at, table)) if at == place => line(author.opening(table, style != Style::Mixed)),
+            _ if has_census && place == count - 1 => line(author.census()),
+            _ => {
+                let frame = author.form.pick(&habits.frames);
                 author.lines(frame)
             }
         };
@@ -166,7 +219,8 @@ fn add_migration(scene: &mut Scene, dice: &mut Dice, steps: Vec<Step>) {
 }
 
 /// Shuffles the clients' requests together. A commit tends to come late, so that others wait for it.
-fn schedule(scene: &mut Scene, dice: &mut Dice) {
+fn schedule(scene: &mut Scene, dice: &mut Dice, style: Style) {
+    let percent_rushing = if style == Style::Mixed { 55 } else { 90 };
     let mut queues = Vec::from_iter(scene.clients.iter().map(|_| Vec::<(&mut Duration, bool)>::new()));
     for Transaction { client, delivery, ends_at, steps, .. } in &mut scene.transactions {
         let times = steps.iter_mut().flat_map(|it| &mut it.lines).map(|it| (&mut it.at, false));
@@ -176,6 +230,7 @@ fn schedule(scene: &mut Scene, dice: &mut Dice) {
         }
     }
     let (percent_at_once, mut now) = (dice.pick(&[0, 30, 70, 100]), Duration::ZERO);
+    let mut commits = vec![Duration::ZERO];
     while {
         queues.retain(|it| !it.is_empty());
         !queues.is_empty()
@@ -186,21 +241,23 @@ fn schedule(scene: &mut Scene, dice: &mut Dice) {
         let place = places.into_iter().find(|&place| !queues[place][0].1).unwrap_or(places[0]);
         let (time, is_commit) = queues[place].remove(0);
         // Others tend to arrive just before a commit.
-        if is_commit && dice.percent(50) {
+        if is_commit && dice.percent(percent_rushing) {
             for queue in queues.iter_mut().enumerate().filter(|it| it.0 != place).map(|it| it.1) {
-                if queue.first().is_some_and(|it| !it.1) && dice.percent(60) {
+                if queue.first().is_some_and(|it| !it.1) && dice.percent(percent_rushing) {
                     now += dice.micros(10..=3000);
                     *queue.remove(0).0 = now;
                 }
             }
         }
         let is_at_once = dice.percent(percent_at_once) && !(is_commit && dice.percent(50));
-        now += if is_at_once { dice.micros(10..=1500) } else { dice.millis(3..=24) };
+        now += if is_at_once { dice.micros(10..=1500) } else { dice.millis(3..=if is_commit { 60 } else { 16 }) };
         *time = now;
+        commits.extend(is_commit.then_some(now));
     }
-    if dice.percent(15) {
-        for _ in 0..dice.between(2..=12) {
-            let at = Duration::from_micros(dice.between(0..=now.as_micros() as u64 + 3000));
+    // A commit sets off those that have waited for it, so there is most to interrupt just after one.
+    if dice.percent(if style == Style::Mixed { 12 } else { 30 }) {
+        for _ in 0..dice.between(2..=16) {
+            let at = (dice.pick(&commits) + dice.micros(500..=8000)).saturating_sub(Duration::from_millis(1));
             scene.cancels.push((dice.between(0..=scene.clients.len() - 1), at));
         }
         scene.cancels.sort_by_key(|it| it.1);

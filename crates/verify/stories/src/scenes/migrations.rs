@@ -72,6 +72,7 @@ pub struct Architect<'a> {
     /// If present, many of the scene's indexes are on a function that depends on it.
     pub foundation: Option<Foundation>,
     pub indexes: Vec<String>,
+    pub migrations: u32,
 }
 
 /// Only the tested reading has it.
@@ -82,7 +83,7 @@ fn tested(text: &str) -> String {
 impl Architect<'_> {
     pub fn additions(&mut self) -> Vec<Addition> {
         let mut all = Vec::new();
-        for _ in 0..self.dice.pick(&[0, 0, 1, 1, 2, 3]) {
+        for _ in 0..self.dice.pick(&[0, 0, 0, 1, 1, 2]) {
             let (mut definitions, create, audit) = self.index("");
             definitions.push(tested(&create));
             all.push(Addition { kind: Kind::Index, definitions, audit: Some(audit) });
@@ -156,7 +157,7 @@ impl Architect<'_> {
             None => {
                 predicate = self.dice.pick(&["true", "true", "true", "true", "amount >= 3"]);
                 rest = self.dice.pick(&["", "", "", " INCLUDE (amount)"]);
-                self.dice.pick(&["kind", "kind", "kind", "kind", "amount", "label", "lower(label::text)"]).into()
+                self.dice.pick(&["kind", "kind", "kind", "kind", "kind", "kind", "amount", "label", "lower(label::text)"]).into()
             }
         };
         let partial = if predicate == "true" { String::new() } else { format!(" WHERE {predicate}") };
@@ -166,7 +167,8 @@ impl Architect<'_> {
 
     /// The steps of one migration, each of which may be a transaction of its own.
     pub fn steps(&mut self, migration: Migration) -> Vec<Step> {
-        let (table, number) = (self.dice.pick(self.tables), self.dice.between(0..=999));
+        self.migrations += 1;
+        let (table, number) = (self.dice.pick(self.tables), self.migrations);
         let (mut definitions, mut audit) = (Vec::new(), None);
         let (part, texts) = match (migration, self.foundation) {
             (Migration::Foundation, Some(Foundation { definition, changes, .. })) => {
@@ -243,5 +245,5 @@ fn unique(name: &str, table: Table) -> Constraint {
 
 fn foreign_key(name: &str, child: Table, rest: &str) -> Constraint {
     let add = format!("ALTER TABLE {child} ADD CONSTRAINT {name} FOREIGN KEY (kind) REFERENCES {ACCOUNTS}{rest}");
-    (name.into(), add, format!("SELECT id FROM {child} WHERE kind + 0 NOT IN (SELECT id + 0 FROM {ACCOUNTS}) AND kind > 0"))
+    (name.into(), add, format!("SELECT mark FROM {child} WHERE kind + 0 NOT IN (SELECT id + 0 FROM {ACCOUNTS}) AND kind > 0"))
 }

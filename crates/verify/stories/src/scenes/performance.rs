@@ -16,7 +16,7 @@ use crate::driver::Driver;
 use crate::metering::Meter;
 use crate::reply::{self, Refusal, Reply};
 use crate::simulated::Simulated;
-use crate::story::Statement;
+use crate::story::{Parameter, Statement};
 
 /// From a request to its answer, counted in such events of all clients.
 #[derive(Clone, Copy, Default)]
@@ -222,9 +222,19 @@ fn tested(line: &Line) -> Statement {
     statement(&Reading::Tested.of(&line.text), line.copy_data.as_ref())
 }
 
+/// A driver would make a parameter of a routine's argument, which [`Driver`] cannot know to be safe.
+fn with_argument(mut statement: Statement) -> Statement {
+    let call = statement.text.strip_suffix(");").filter(|it| it.starts_with("SELECT * FROM routine_") && !it.contains(';'));
+    if let Some((call, argument)) = call.and_then(|it| it.split_once('(')) {
+        statement.parameters.push(Parameter { oid: 0, value: Some(argument.into()) });
+        statement.text = format!("{call}($1);");
+    }
+    statement
+}
+
 impl Actor {
     async fn send(&mut self, stage: &Stage, statement: Statement) -> (Reply, Span) {
-        stage.exchange(self.client, statement.clone(), false, self.driver.run(statement)).await
+        stage.exchange(self.client, statement.clone(), false, self.driver.run(with_argument(statement))).await
     }
 
     async fn run(&mut self, stage: &Stage, transaction: &Transaction) -> Record {
@@ -291,7 +301,7 @@ impl Actor {
             ..Statement::default()
         };
         let (reply, span) = match transaction.delivery {
-            Delivery::Pipeline => stage.exchange(self.client, joined, true, self.driver.run_pipeline(statements)).await,
+            Delivery::Pipeline => stage.exchange(self.client, joined, true, self.driver.run_pipeline(statements.into_iter().map(with_argument).collect())).await,
             _ => self.send(stage, joined).await,
         };
         let mut record = Record { ending: span, ..Record::default() };

@@ -6,7 +6,7 @@ use super::Complaint;
 use super::connection::{answer, ask, must};
 use super::history::History;
 use super::performance::{Span, name_of};
-use super::scene::{Audit, Delivery, Kind, Scene, Step};
+use super::scene::{Audit, Delivery, Kind, Step};
 use crate::driver::Driver;
 use crate::server::Server;
 
@@ -77,8 +77,18 @@ fn hidden_drawer(history: &History, place: usize) -> Option<Complaint> {
     })
 }
 
+/// Whether the row with this mark was written with foreign keys off, and not before the audit's constraint was validated.
+fn may_have_slipped_in(history: &History, mark: &str, audit: &Audit) -> bool {
+    let steps = || (0..history.records.len()).flat_map(|place| history.steps(place).map(move |it| (place, it)));
+    let validates = |step: &Step| step.audit.as_ref() == Some(audit) && !step.lines[0].text.contains("NOT VALID");
+    steps().filter(|(_, (step, _))| step.has("unchecked") && step.mark.to_string() == mark).any(|(writer, _)| {
+        !steps().any(|(_, (step, told))| validates(step) && history.records[writer].ending.precedes(told.span))
+    })
+}
+
 /// The first index that disagrees with its table, or constraint that does not hold.
-pub fn failed_audit(scene: &Scene, server: &mut dyn Server, keeper: &mut Driver) -> Result<Option<Complaint>> {
+pub fn failed_audit(history: &History, server: &mut dyn Server, keeper: &mut Driver) -> Result<Option<Complaint>> {
+    let scene = history.scene;
     let of_schema = scene.schema.additions.iter().map(|it| &it.audit);
     for audit in of_schema.chain(scene.steps().map(|it| &it.audit)).flatten() {
         let mut rows = |query: &str| -> Result<_> {
@@ -88,7 +98,8 @@ pub fn failed_audit(scene: &Scene, server: &mut dyn Server, keeper: &mut Driver)
         match audit {
             Audit::Constraint { name, breaches } => {
                 let is_valid = rows(&format!("SELECT FROM pg_constraint WHERE conname = '{name}' AND convalidated"))?.len() > 1;
-                let found = rows(breaches)?;
+                let mut found = rows(breaches)?;
+                found.retain(|mark| !(breaches.contains("mark") && may_have_slipped_in(history, mark, audit)));
                 if is_valid && found.len() > 1 {
                     let details = format!("{name} is valid, but {breaches} gives {found:?}.");
                     return Ok(Some(Complaint { kind: "a broken constraint", details }));

@@ -27,9 +27,28 @@ pub const VERBS: [Verb; 11] = {
     [Read, Report, Lock, Advisory, Delta, Update, Delete, Insert, Upsert, Merge, Draw]
 };
 
+/// A condition that any number of rows may meet.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Test {
+    Kind,
+    Amount,
+    Label,
+    Volatile,
+    Membership,
+    Existence,
+    Keys,
+    All,
+}
+
+pub const TESTS: [Test; 13] = {
+    use Test::*;
+    [Kind, Kind, Kind, Kind, Amount, Label, Volatile, Membership, Existence, Existence, Keys, All, All]
+};
+
 /// What one scene favours. Each leaves most parts out, so that the others meet often.
 pub struct Taste {
     pub verbs: Vec<Verb>,
+    pub tests: Vec<Test>,
     pub tables: Vec<Table>,
     /// Statements name the keys from 1 to this.
     pub keys: i32,
@@ -148,33 +167,63 @@ impl Author<'_> {
     /// A condition that any number of rows may meet.
     pub fn search(&mut self, table: Table) -> String {
         self.traits.looks.push(table);
-        match self.form.between(0..=9) {
-            0 => "true".into(),
-            1 => format!("t.id IN ({}, {})", self.key(table), self.key(table) + 1),
-            2 => format!("t.id >= {}", self.key(table)),
-            3 => format!("{} AND {}", self.test(table), self.test(table)),
-            _ => self.test(table),
+        match self.form.percent(12) {
+            true => format!("{} AND {}", self.test(table), self.test(table)),
+            false => self.test(table),
         }
     }
 
     fn test(&mut self, table: Table) -> String {
-        match self.form.between(0..=11) {
-            0..=4 => format!("t.kind = {}", self.small()),
-            5 | 6 => format!("t.amount {} {}", self.form.pick(&[">=", "<="]), self.small() + 1),
-            7 => format!("t.label = '{}'", self.label()),
-            8 => {
+        match self.form.pick(&self.taste.tests) {
+            Test::All => "true".into(),
+            Test::Keys if self.form.percent(50) => format!("t.id >= {}", self.key(table)),
+            Test::Keys => format!("t.id IN ({}, {})", self.key(table), self.key(table) + 1),
+            Test::Kind => format!("t.kind = {}", self.small()),
+            Test::Amount => format!("t.amount {} {}", self.form.pick(&[">=", "<="]), 2 * self.small()),
+            Test::Label => format!("t.label = '{}'", self.label()),
+            Test::Volatile => {
                 self.note("volatile condition");
                 self.definitions.push(
                     "CREATE FUNCTION as_is(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN n; END $$".into(),
                 );
                 format!("t.kind = {} AND as_is(t.id) > 0", self.small())
             }
-            9 => format!("t.id IN (SELECT o.kind FROM {} o WHERE o.amount > {})", self.joined(table), self.small()),
-            _ => {
+            Test::Membership => format!("t.id IN (SELECT o.kind FROM {} o WHERE o.amount > {})", self.joined(table), self.small()),
+            Test::Existence => {
                 let (not, other) = (self.form.pick(&["", "NOT "]), self.joined(table));
                 format!("{not}EXISTS (SELECT FROM {other} o WHERE o.kind = t.id)")
             }
         }
+    }
+
+    /// Takes a turn at one of the first rows, as an application does before its real work.
+    pub fn opening(&mut self, table: Table, is_exclusive: bool) -> String {
+        let key = if self.values.percent(80) { 1 } else { self.key(table) };
+        self.traits.looks.push(table);
+        self.traits.outruns_snapshot = true;
+        let update = format!("UPDATE {table} t SET amount = t.amount + 1 WHERE t.id = {key}");
+        let (part, mode, proof, text) = match self.form.between(0..=if is_exclusive { 3 } else { 6 }) {
+            0 => ("delta", Mode::NoKeyUpdate, "UPDATE 1", update),
+            1 | 2 => ("update", Mode::NoKeyUpdate, "UPDATE 1", format!("{update} RETURNING t.amount")),
+            way => {
+                let (clause, mode) = if way == 3 { LOCKS[0] } else { self.form.pick(&LOCKS[2..]) };
+                let part = if mode >= Mode::NoKeyUpdate { "exclusive lock" } else { "shared lock" };
+                (part, mode, "SELECT 1", format!("SELECT t.id FROM {table} t WHERE t.id = {key} {clause}"))
+            }
+        };
+        self.note(part);
+        self.holds(table, Some(key), mode, proof);
+        text
+    }
+
+    /// Reads the rows that others are likeliest to have written, and so shows which state its transaction has.
+    pub fn census(&mut self) -> String {
+        self.note("read");
+        let ids = Vec::from_iter((1..=3).chain(self.taste.rows + 1..=self.taste.rows + 3).map(|it| it.to_string()));
+        let tables = std::collections::BTreeSet::from_iter(self.taste.tables.iter().copied());
+        self.traits.looks.extend(&tables);
+        let of = |table| format!("SELECT id, kind, amount, label FROM {table} WHERE id IN ({})", ids.join(", "));
+        Vec::from_iter(tables.into_iter().map(of)).join(" UNION ALL ")
     }
 
     fn joined(&mut self, table: Table) -> Table {

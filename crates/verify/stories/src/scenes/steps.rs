@@ -2,7 +2,7 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use super::scene::{COUNTERS, ENTRIES, EXTRA, ITEMS, Line, Table, either};
+use super::scene::{COUNTERS, ENTRIES, EXTRA, ITEMS, JOBS, Line, Table, either};
 use super::statements::{Author, Piece, Verb};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -17,11 +17,12 @@ pub enum Frame {
     Copy,
     Function,
     Aside,
+    Unchecked,
 }
 
-pub const FRAMES: [Frame; 9] = {
+pub const FRAMES: [Frame; 12] = {
     use Frame::*;
-    [With, Routine, Loop, Savepoint, Cursor, SkipLocked, Copy, Function, Aside]
+    [With, Routine, Routine, Loop, Savepoint, Savepoint, Cursor, SkipLocked, SkipLocked, Copy, Function, Aside]
 };
 
 /// The reference cannot know which rows were locked. These settings tell it the ids that a search got, and those that it may have skipped.
@@ -48,6 +49,7 @@ impl Author<'_> {
             Frame::Copy => return vec![self.copy()],
             Frame::Function => vec![self.function()],
             Frame::Aside => self.aside(),
+            Frame::Unchecked => self.unchecked(),
         };
         texts.into_iter().map(|text| Line { text, ..Line::default() }).collect()
     }
@@ -96,7 +98,10 @@ impl Author<'_> {
         self.note("routine");
         self.traits.outruns_snapshot = true;
         let mark = std::mem::replace(&mut self.mark, "step".into());
+        // A routine that is always the same can be learned.
+        let values = self.form.percent(50).then(|| std::mem::replace(&mut self.values, self.form.fork()));
         let body = write_body(self);
+        values.into_iter().for_each(|it| self.values = it);
         self.traits.proof_of_draw = None;
         let name = name_for("routine", &body);
         self.definitions.push(format!(
@@ -135,6 +140,7 @@ impl Author<'_> {
     /// A query of `id` and `amount`, which may lock its rows or skip the locked ones.
     fn source(&mut self, table: Table, must_skip: bool, limit: &str) -> String {
         let test = self.search(table);
+        let limit = format!("{}{limit}", self.values.pick(&["", "", " DESC"]));
         let select = format!("SELECT t.id, t.amount FROM {table} t WHERE {test}");
         if !must_skip && self.form.percent(20) {
             return format!("{select} ORDER BY t.id{limit}");
@@ -181,7 +187,7 @@ impl Author<'_> {
         self.call(|author| {
             let table = author.table_but(COUNTERS);
             let source = author.source(table, false, "");
-            let mut body = String::from_iter((0..author.form.between(0..=3)).map(|_| format!("\n    {};", author.bystander().text)));
+            let mut body = String::from_iter((0..author.form.between(0..=4)).map(|_| format!("\n    {};", author.bystander().text)));
             if author.form.percent(75) {
                 author.traits.reach.push((table, None));
                 author.traits.looks.push(table);
@@ -189,7 +195,7 @@ impl Author<'_> {
                 let assignment = author.form.pick(&["kind = 3 - kind % 2", "amount = amount + 1", "amount = job.amount + 1"]);
                 body += &format!("\n    UPDATE {table} SET {assignment} WHERE id = job.id;");
             }
-            let most = author.form.pick(&[1, 2, 3, 100, 100]);
+            let most = author.values.pick(&[1, 2, 100, 100]);
             format!(
                 "\n  FOR job IN {source} LOOP{body}\n    RETURN NEXT job.id || ' | ' || job.amount; \
                  done = done + 1; EXIT WHEN done = {most};\n  END LOOP;"
@@ -292,9 +298,20 @@ impl Author<'_> {
         }
     }
 
+    /// Adds a job of an account that does not exist, with foreign keys turned off.
+    fn unchecked(&mut self) -> Vec<String> {
+        self.note("unchecked");
+        let key = self.new_key(JOBS);
+        self.traits.new_keys.push((JOBS, key));
+        (self.traits.needs_block, self.traits.outruns_snapshot) = (true, true);
+        let role = |name| format!("SET LOCAL session_replication_role = {name}");
+        let insert = format!("INSERT INTO {JOBS} (id, kind, amount, mark) VALUES ({key}, 77, 1, {})", self.mark);
+        vec![role("replica"), insert, role("origin")]
+    }
+
     /// What an application sends between its queries and writes.
     fn aside(&mut self) -> Vec<String> {
-        let (part, text) = match self.form.between(0..=8) {
+        let (part, text) = match self.form.between(0..=11) {
             0 => ("setting", "SET LOCAL application_name = 'scene'".into()),
             1 => ("notify", "NOTIFY news".into()),
             2 => ("transaction id", "SELECT pg_current_xact_id() IS NULL".into()),
