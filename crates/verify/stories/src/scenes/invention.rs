@@ -7,8 +7,8 @@ use simulator::Dice;
 
 use super::migrations::{Architect, FOUNDATIONS, MIGRATIONS, Migration};
 use super::scene::{ACCOUNTS, COUNTERS, Client, Delivery, ITEMS, JOBS, Kind, Level, Line, Scene, Schema, Step, Table, Transaction};
-use super::statements::{Author, TESTS, Taste, VERBS, Verb};
-use super::steps::{FRAMES, Frame};
+use super::statements::{Author, TESTS, Taste, Test, VERBS, Verb};
+use super::steps::{FRAMES, Frame, look_at_locks};
 use crate::simulated::tiny_sizes;
 
 /// A few of the items, some of them several times.
@@ -20,10 +20,25 @@ fn favourites<T: Clone>(dice: &mut Dice, items: &[T], count: std::ops::RangeIncl
 #[derive(Clone, Copy, PartialEq)]
 enum Style {
     Mixed,
+    /// Short transactions search and write a table whose schema keeps changing.
+    Migrating,
+    /// Workers take rows from a long queue, and count what they have done.
+    Workers,
     /// A crowd at one gateway thread sends whole transactions to a row that another client often holds.
     Crowd,
     /// A crowd that repeats a few prepared transactions by key, so that the gateway learns to predict them.
     Regulars,
+}
+
+const STYLES: [Style; 9] = {
+    use Style::*;
+    [Mixed, Mixed, Mixed, Migrating, Migrating, Workers, Crowd, Crowd, Regulars]
+};
+
+impl Style {
+    fn is_crowd(self) -> bool {
+        matches!(self, Style::Crowd | Style::Regulars)
+    }
 }
 
 /// How a scene's transactions are built.
@@ -37,42 +52,56 @@ struct Habits {
 
 pub fn invent(seed: u64) -> Scene {
     let dice = &mut Dice::new(seed);
-    let style = dice.pick(&[Style::Mixed, Style::Mixed, Style::Mixed, Style::Mixed, Style::Crowd, Style::Crowd, Style::Regulars]);
-    let is_mixed = style == Style::Mixed;
+    let style = dice.pick(&STYLES);
+    let is_mixed = !style.is_crowd();
     let tiny_sizes = dice.percent(if is_mixed { 35 } else { 10 }).then(|| BulkSizes {
         changed_bytes: dice.pick(&[2 << 10, 4 << 10, 16 << 10]),
         shared_table_bytes: dice.pick(&[512, 2 << 10]),
         least_bytes_for_files: dice.pick(&[256, 32 << 20]),
         ..tiny_sizes()
     });
-    let migrates = dice.percent(if is_mixed { 45 } else { 15 });
-    let migrations = if migrates { favourites(dice, &MIGRATIONS, 1..=2) } else { Vec::new() };
-    let mut verbs = favourites(dice, &VERBS, 1..=4);
+    let mut migrations = if dice.percent(20) { favourites(dice, &MIGRATIONS, 1..=2) } else { Vec::new() };
+    let (mut verbs, mut tests) = (favourites(dice, &VERBS, 1..=4), favourites(dice, &TESTS, 1..=3));
+    if style == Style::Migrating {
+        migrations = vec![dice.pick(&MIGRATIONS), dice.pick(&[Migration::Index, Migration::Index, Migration::Foundation])];
+        migrations.truncate(dice.between(1..=2));
+        verbs = vec![verbs[0], Verb::Delta, dice.pick(&[Verb::Update, Verb::Delete])];
+        tests = vec![tests[0], Test::Kind];
+    }
     verbs.extend(favourites(dice, &[Verb::Delta, Verb::Delta, Verb::Update, Verb::Lock, Verb::Draw], 1..=3));
     let taste = Taste {
         verbs,
-        tests: favourites(dice, &TESTS, 1..=3),
+        tests,
         tables: favourites(dice, &[ACCOUNTS, ACCOUNTS, ITEMS, ITEMS, JOBS, COUNTERS], 1..=2),
         keys: dice.between(1..=3),
-        rows: dice.pick(&[3, 4, 6, 6, 14, 36]),
+        rows: if style == Style::Workers { dice.pick(&[14, 36]) } else { dice.pick(&[3, 4, 6, 6, 14, 36]) },
         percent_by_key: match style {
             Style::Regulars => 100,
             Style::Crowd => 85,
-            Style::Mixed if migrations.contains(&Migration::Index) => 30,
-            Style::Mixed => dice.pick(&[30, 60, 90]),
+            Style::Migrating => 30,
+            Style::Mixed | Style::Workers => dice.pick(&[30, 60, 90]),
         },
         has_wide_rows: tiny_sizes.is_some() && dice.percent(60),
     };
     let mut frames = match style {
         Style::Regulars => favourites(dice, &[Frame::Routine, Frame::Routine, Frame::With], 0..=2),
-        _ => favourites(dice, &FRAMES, usize::from(!migrates)..=2),
+        Style::Workers => favourites(dice, &[Frame::Loop, Frame::Loop, Frame::Loop, Frame::SkipLocked, Frame::Cursor], 3..=5),
+        Style::Migrating => favourites(dice, &FRAMES, 0..=1),
+        Style::Mixed | Style::Crowd => favourites(dice, &FRAMES, 1..=2),
     };
     frames.extend((migrations.contains(&Migration::Constraint) && dice.percent(40)).then_some(Frame::Unchecked));
     frames.extend(vec![Frame::Bare; dice.between(1..=3)]);
     let habits = Habits {
         frames,
-        lengths: favourites(dice, &[1, 1, 2, 2, 3, 4], 2..=3),
-        meeting_place: dice.percent(if is_mixed { 35 } else { 90 }).then(|| dice.pick(&[taste.tables[0], COUNTERS])),
+        lengths: match style {
+            Style::Migrating | Style::Workers => vec![1, 1, 1, 2],
+            _ => favourites(dice, &[1, 1, 2, 2, 3, 4], 2..=3),
+        },
+        meeting_place: match style {
+            Style::Migrating => None,
+            Style::Workers => dice.percent(50).then_some(COUNTERS),
+            _ => dice.percent(if is_mixed { 45 } else { 90 }).then(|| dice.pick(&[taste.tables[0], COUNTERS])),
+        },
         percent_with_census: dice.pick(&[0, 30, 70]),
     };
     let foundation = migrations.contains(&Migration::Foundation).then(|| dice.pick(&FOUNDATIONS));
@@ -84,7 +113,12 @@ pub fn invent(seed: u64) -> Scene {
         additions: architect.additions(),
     };
     let mut scene = Scene {
-        has_postgresql_read_committed: dice.percent(if is_mixed { 50 } else { 8 }),
+        has_postgresql_read_committed: dice.percent(match style {
+            Style::Migrating => 70,
+            Style::Mixed => 50,
+            Style::Workers => 25,
+            Style::Crowd | Style::Regulars => 8,
+        }),
         tiny_sizes,
         is_hot: !is_mixed || dice.percent(30),
         rehearsals: if dice.percent(if style == Style::Regulars { 30 } else { 3 }) { dice.between(1..=2) } else { 0 },
@@ -101,8 +135,12 @@ pub fn invent(seed: u64) -> Scene {
     let length = if style == Style::Regulars { dice.between(6..=10) } else { dice.between(3..=7) };
     add_transactions(&mut scene, dice, style, (&taste, &habits), length);
     for migration in migrations {
-        let steps = (0..dice.between(1..=length)).flat_map(|_| architect.steps(migration)).collect();
-        add_migration(&mut scene, dice, steps);
+        let steps = (0..dice.between(length / 2..=length)).flat_map(|_| architect.steps(migration)).collect();
+        add_client_for(&mut scene, dice, steps);
+    }
+    if taste.verbs.contains(&Verb::Draw) && dice.percent(50) {
+        let first_mark = 1 + scene.steps().count() as i32;
+        add_client_for(&mut scene, dice, (first_mark..first_mark + 12).map(look_at_locks).collect());
     }
     schedule(&mut scene, dice, style);
     scene.transactions.sort_by_key(|it| it.steps[0].lines[0].at);
@@ -114,7 +152,7 @@ fn add_clients(scene: &mut Scene, dice: &mut Dice, style: Style) {
         use Level::*;
         [ReadCommitted, ReadCommitted, ReadCommitted, RepeatableRead, RepeatableRead, Serializable]
     };
-    let is_mixed = style == Style::Mixed;
+    let is_mixed = !style.is_crowd();
     let (levels, gateways) = (favourites(dice, &LEVELS, 1..=1 + usize::from(is_mixed)), dice.between(1..=3));
     let percent_prepared = if style == Style::Regulars { 100 } else { dice.pick(&[0, 50, 100]) };
     let percent_impatient = dice.pick(&[0, 0, 0, 0, 50]);
@@ -141,8 +179,8 @@ fn add_transactions(scene: &mut Scene, dice: &mut Dice, style: Style, (taste, ha
             let mut author = Author { taste, form, values, mark, traits, definitions };
             let steps = write_steps(&mut author, habits, style, 1 + scene.steps().count() as i32);
             let is_whole = dice.percent(match (style, client) {
-                (Style::Mixed, _) if steps.len() == 1 => 60,
-                (Style::Mixed, _) => 25,
+                _ if !style.is_crowd() && steps.len() == 1 => 55,
+                _ if !style.is_crowd() => 25,
                 (_, 0) => 10,
                 _ => 95,
             });
@@ -160,7 +198,7 @@ fn add_transactions(scene: &mut Scene, dice: &mut Dice, style: Style, (taste, ha
 
 fn write_steps(author: &mut Author, habits: &Habits, style: Style, first_mark: i32) -> Vec<Step> {
     let mut count = author.form.pick(&habits.lengths);
-    let opening = habits.meeting_place.filter(|_| author.form.percent(80)).map(|table| (author.form.pick(&[0, 0, 0, 1]), table));
+    let opening = habits.meeting_place.filter(|_| author.form.percent(if style == Style::Workers { 40 } else { 80 })).map(|table| (author.form.pick(&[0, 0, 1]), table));
     let has_census = count > 1 && author.form.percent(habits.percent_with_census);
     count += i32::from(opening.is_some()) + i32::from(has_census);
     let write = |place: i32| {
@@ -168,7 +206,7 @@ fn write_steps(author: &mut Author, habits: &Habits, style: Style, first_mark: i
         author.mark = mark.to_string();
         let line = |text| vec![Line { text, ..Line::default() }];
         let lines = match opening {
-            Some((at, table)) if at == place => line(author.opening(table, style != Style::Mixed)),
+            Some((at, table)) if at == place => line(author.opening(table, style.is_crowd())),
             _ if has_census && place == count - 1 => line(author.census()),
             _ => {
                 let frame = author.form.pick(&habits.frames);
@@ -194,11 +232,12 @@ fn wrap(dice: &mut Dice, client: usize, steps: Vec<Step>, is_whole: bool) -> Tra
         2 => "COMMIT AND CHAIN",
         _ => "COMMIT",
     };
-    Transaction { client, delivery, is_block, ending, ends_at: Duration::ZERO, steps }
+    let lingers = if dice.percent(60) { dice.millis(4..=120) } else { Duration::ZERO };
+    Transaction { client, delivery, is_block, ending, ends_at: Duration::ZERO, lingers, steps }
 }
 
 /// Each step joins somebody's transaction, or is one of a new client's.
-fn add_migration(scene: &mut Scene, dice: &mut Dice, steps: Vec<Step>) {
+fn add_client_for(scene: &mut Scene, dice: &mut Dice, steps: Vec<Step>) {
     let client = scene.clients.len();
     let level = dice.pick(&scene.clients).level;
     scene.clients.push(Client { gateway: dice.between(0..=1), level, prepares: false, is_clerk: false, timeout: None });
@@ -213,14 +252,14 @@ fn add_migration(scene: &mut Scene, dice: &mut Dice, steps: Vec<Step>) {
         }
         let is_block = !step.traits.needs_no_block && dice.percent(35);
         let delivery = if is_block { Delivery::Interactive } else { Delivery::Query };
-        let (ending, ends_at) = ("COMMIT", Duration::ZERO);
-        scene.transactions.push(Transaction { client, delivery, is_block, ending, ends_at, steps: vec![step] });
+        let transaction = wrap(dice, client, vec![step], false);
+        scene.transactions.push(Transaction { delivery, is_block, ending: "COMMIT", ..transaction });
     }
 }
 
 /// Shuffles the clients' requests together. A commit tends to come late, so that others wait for it.
 fn schedule(scene: &mut Scene, dice: &mut Dice, style: Style) {
-    let percent_rushing = if style == Style::Mixed { 55 } else { 90 };
+    let percent_rushing = if style.is_crowd() { 90 } else { 55 };
     let mut queues = Vec::from_iter(scene.clients.iter().map(|_| Vec::<(&mut Duration, bool)>::new()));
     for Transaction { client, delivery, ends_at, steps, .. } in &mut scene.transactions {
         let times = steps.iter_mut().flat_map(|it| &mut it.lines).map(|it| (&mut it.at, false));
@@ -229,7 +268,7 @@ fn schedule(scene: &mut Scene, dice: &mut Dice, style: Style) {
             _ => queues[*client].extend(times.take(1)),
         }
     }
-    let (percent_at_once, mut now) = (dice.pick(&[0, 30, 70, 100]), Duration::ZERO);
+    let (percent_at_once, mut now) = (dice.pick(&[0, 30, 60, 90]), Duration::ZERO);
     let mut commits = vec![Duration::ZERO];
     while {
         queues.retain(|it| !it.is_empty());
@@ -255,7 +294,7 @@ fn schedule(scene: &mut Scene, dice: &mut Dice, style: Style) {
         commits.extend(is_commit.then_some(now));
     }
     // A commit sets off those that have waited for it, so there is most to interrupt just after one.
-    if dice.percent(if style == Style::Mixed { 12 } else { 30 }) {
+    if dice.percent(if style.is_crowd() { 30 } else { 12 }) {
         for _ in 0..dice.between(2..=16) {
             let at = (dice.pick(&commits) + dice.micros(500..=8000)).saturating_sub(Duration::from_millis(1));
             scene.cancels.push((dice.between(0..=scene.clients.len() - 1), at));

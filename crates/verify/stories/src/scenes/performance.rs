@@ -282,7 +282,7 @@ impl Actor {
             record.steps.push(told);
         }
         if record.refusal.is_none() {
-            stage.wait_until(transaction.ends_at).await;
+            stage.wait_until(transaction.ends_at.max(stage.now() + transaction.lingers)).await;
             let (reply, span) = self.send(stage, statement(transaction.ending, None)).await;
             (record.refusal, record.ending) = (reply.err(), span);
         }

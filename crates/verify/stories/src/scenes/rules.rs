@@ -23,9 +23,11 @@ fn needless_error(history: &History, place: usize) -> Option<Complaint> {
     let involved = Vec::from_iter(rivals.iter().chain([&place]).flat_map(|&it| &history.transaction(it).steps));
     let is_bulky = scene.tiny_sizes.is_some() || involved.iter().any(|it| it.traits.changes_schema || it.has("copy"));
     let has_keys = scene.has(Kind::ForeignKey) || scene.has(Kind::DeferredKey) || scene.steps().any(|it| it.has("new constraint"));
+    // A request that begins a further transaction is more than one that is sent whole.
+    let is_whole = transaction.delivery != Delivery::Interactive && !(transaction.is_block && transaction.ending.ends_with("CHAIN"));
     let reason = match refusal.code.as_str() {
         "40001" | "40P01" | "55P03" if rivals.is_empty() && client.timeout.is_none() => "no other transaction was open",
-        "40001" if !is_bulky && transaction.delivery != Delivery::Interactive => "it was sent whole",
+        "40001" if !is_bulky && is_whole => "it was sent whole",
         "40001" if !is_bulky && !has_keys && scene.reads_committed(transaction) => "it is at PostgreSQL's READ COMMITTED",
         "55P03" if client.timeout.is_none() && !is_bulky => {
             let is_busy = |step: &Step| {

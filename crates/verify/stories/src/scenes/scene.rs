@@ -105,6 +105,8 @@ pub struct Transaction {
     /// What ends the block.
     pub ending: &'static str,
     pub ends_at: Duration,
+    /// The least time from its last answer to its ending, so that it holds its locks even if the scene has fallen behind.
+    pub lingers: Duration,
     pub steps: Vec<Step>,
 }
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use super::scene::{Delivery, Level, Scene};
 
-/// How far apart a story's steps are while some session waits.
-const STORY_PACE: Duration = Duration::from_millis(25);
+/// Long enough for a statement to end or to wait, as it does in a story before the next step.
+const STORY_PACE: Duration = Duration::from_millis(150);
 
 /// Repeats until nothing more can go.
 pub fn shrink(mut scene: Scene, mut still_fails: impl FnMut(&Scene) -> bool) -> Scene {
@@ -90,6 +90,7 @@ fn with_plainer_setting(scene: &mut Scene, place: usize) -> Option<()> {
 fn at_a_storys_pace(scene: &mut Scene) -> Option<()> {
     let mut times = Vec::from_iter(scene.cancels.iter_mut().map(|it| &mut it.1));
     for transaction in &mut scene.transactions {
+        transaction.lingers = Duration::ZERO;
         times.extend(transaction.steps.iter_mut().flat_map(|it| &mut it.lines).map(|it| &mut it.at));
         times.push(&mut transaction.ends_at);
     }

@@ -2,7 +2,7 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use super::scene::{COUNTERS, ENTRIES, EXTRA, ITEMS, JOBS, Line, Table, either};
+use super::scene::{COUNTERS, ENTRIES, EXTRA, ITEMS, JOBS, Line, Step, Table, Traits, either};
 use super::statements::{Author, Piece, Verb};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -20,9 +20,9 @@ pub enum Frame {
     Unchecked,
 }
 
-pub const FRAMES: [Frame; 12] = {
+pub const FRAMES: [Frame; 13] = {
     use Frame::*;
-    [With, Routine, Routine, Loop, Savepoint, Savepoint, Cursor, SkipLocked, SkipLocked, Copy, Function, Aside]
+    [With, Routine, Routine, Loop, Loop, Savepoint, Savepoint, Cursor, SkipLocked, SkipLocked, Copy, Function, Aside]
 };
 
 /// The reference cannot know which rows were locked. These settings tell it the ids that a search got, and those that it may have skipped.
@@ -34,6 +34,13 @@ fn name_for(kind: &str, text: &str) -> String {
     let mut hasher = DefaultHasher::new();
     text.hash(&mut hasher);
     format!("{kind}_{:05x}", hasher.finish() % (1 << 20))
+}
+
+/// Asks who may still fill a gap in the entries' ids, as a reader that follows them does.
+pub fn look_at_locks(mark: i32) -> Step {
+    let query = format!("SELECT count(DISTINCT pid) FROM pg_locks WHERE relation = '{ENTRIES}_id_seq'::regclass");
+    let traits = Traits { parts: vec!["pg_locks"], counts_drawers: true, ..Traits::default() };
+    Step { mark, lines: vec![Line { text: either(&query, ""), ..Line::default() }], traits, ..Step::default() }
 }
 
 impl Author<'_> {
@@ -311,7 +318,7 @@ impl Author<'_> {
 
     /// What an application sends between its queries and writes.
     fn aside(&mut self) -> Vec<String> {
-        let (part, text) = match self.form.between(0..=11) {
+        let (part, text) = match self.form.between(0..=6) {
             0 => ("setting", "SET LOCAL application_name = 'scene'".into()),
             1 => ("notify", "NOTIFY news".into()),
             2 => ("transaction id", "SELECT pg_current_xact_id() IS NULL".into()),
@@ -328,12 +335,7 @@ impl Author<'_> {
                 let name = format!("prepared_{}", self.mark);
                 return [format!("PREPARE {name} AS SELECT 1"), format!("DEALLOCATE {name}")].map(|it| either(&it, "")).into();
             }
-            6 => ("constraints", either("SET CONSTRAINTS ALL IMMEDIATE", "")),
-            _ => {
-                self.traits.counts_drawers = true;
-                let relation = format!("'{ENTRIES}_id_seq'::regclass");
-                ("pg_locks", either(&format!("SELECT count(DISTINCT pid) FROM pg_locks WHERE relation = {relation}"), ""))
-            }
+            _ => ("constraints", either("SET CONSTRAINTS ALL IMMEDIATE", "")),
         };
         self.note(part);
         vec![text]
