@@ -63,16 +63,18 @@ pub fn invent(seed: u64) -> Scene {
     let mut migrations = if dice.percent(20) { favourites(dice, &MIGRATIONS, 1..=2) } else { Vec::new() };
     let (mut verbs, mut tests) = (favourites(dice, &VERBS, 1..=4), favourites(dice, &TESTS, 1..=3));
     if style == Style::Migrating {
-        migrations = vec![dice.pick(&MIGRATIONS), dice.pick(&[Migration::Index, Migration::Index, Migration::Foundation])];
-        migrations.truncate(dice.between(1..=2));
+        migrations = if dice.percent(50) { vec![Migration::Index] } else { favourites(dice, &MIGRATIONS, 1..=2) };
         verbs = vec![verbs[0], Verb::Delta, dice.pick(&[Verb::Update, Verb::Delete])];
-        tests = vec![tests[0], Test::Kind];
+        tests = vec![tests[0], Test::Kind, Test::Kind];
     }
     verbs.extend(favourites(dice, &[Verb::Delta, Verb::Delta, Verb::Update, Verb::Lock, Verb::Draw], 1..=3));
     let taste = Taste {
         verbs,
         tests,
-        tables: favourites(dice, &[ACCOUNTS, ACCOUNTS, ITEMS, ITEMS, JOBS, COUNTERS], 1..=2),
+        tables: match style {
+            Style::Migrating | Style::Workers => vec![dice.pick(&[ACCOUNTS, ITEMS, JOBS])],
+            _ => favourites(dice, &[ACCOUNTS, ACCOUNTS, ITEMS, ITEMS, JOBS, COUNTERS], 1..=2),
+        },
         keys: dice.between(1..=3),
         rows: if style == Style::Workers { dice.pick(&[14, 36]) } else { dice.pick(&[3, 4, 6, 6, 14, 36]) },
         percent_by_key: match style {
@@ -127,6 +129,10 @@ pub fn invent(seed: u64) -> Scene {
         transactions: Vec::new(),
         cancels: Vec::new(),
     };
+    // An index that is there already would be used in place of the new one.
+    if migrations == [Migration::Index] {
+        scene.schema.additions.retain(|it| it.kind != Kind::Index);
+    }
     // The reference's table is never partitioned, and a partitioned one cannot have that constraint.
     if scene.has(Kind::Unique) {
         scene.schema.partitioned = None;
@@ -154,6 +160,8 @@ fn add_clients(scene: &mut Scene, dice: &mut Dice, style: Style) {
     };
     let is_mixed = !style.is_crowd();
     let (levels, gateways) = (favourites(dice, &LEVELS, 1..=1 + usize::from(is_mixed)), dice.between(1..=3));
+    // Only there does a statement outlast the snapshot and the schema with which it began.
+    let levels = if style == Style::Migrating && dice.percent(50) { vec![Level::ReadCommitted] } else { levels };
     let percent_prepared = if style == Style::Regulars { 100 } else { dice.pick(&[0, 50, 100]) };
     let percent_impatient = dice.pick(&[0, 0, 0, 0, 50]);
     for place in 0..if is_mixed { dice.between(2..=4) } else { dice.between(4..=5) } {

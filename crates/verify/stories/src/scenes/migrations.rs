@@ -155,7 +155,7 @@ impl Architect<'_> {
                 format!("of_{name}(label::text)")
             }
             None => {
-                predicate = self.dice.pick(&["true", "true", "true", "true", "amount >= 3"]);
+                predicate = self.dice.pick(&["true", "true", "true", "true", "true", "amount >= 3"]);
                 rest = self.dice.pick(&["", "", "", " INCLUDE (amount)"]);
                 self.dice.pick(&["kind", "kind", "kind", "kind", "kind", "kind", "amount", "label", "lower(label::text)"]).into()
             }
@@ -180,7 +180,7 @@ impl Architect<'_> {
                 let (needed, create, of_index) = self.index(manner);
                 (definitions, audit) = (needed, Some(of_index));
                 let removal = self.indexes.last().map(|name| format!("DROP INDEX{manner} {name}"));
-                ("new index", [create].into_iter().chain(removal.filter(|_| self.dice.percent(60))).collect())
+                ("new index", [create].into_iter().chain(removal.filter(|_| self.dice.percent(80))).collect())
             }
             (Migration::Constraint, _) => {
                 let (name, validity) = (format!("{EXTRA}{number}"), self.dice.pick(&["", " NOT VALID"]));
