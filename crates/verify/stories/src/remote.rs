@@ -189,14 +189,14 @@ fn write<'a>(request: &'a Request, out: &mut bytes::BytesMut) -> std::io::Result
 }
 
 fn execute(name: &str, statement: &Statement, out: &mut bytes::BytesMut) -> std::io::Result<()> {
-            let put = |parameter: &Parameter, out: &mut bytes::BytesMut| {
-                out.extend_from_slice(parameter.value.as_deref().unwrap_or_default().as_bytes());
-                Ok(if parameter.value.is_some() { IsNull::No } else { IsNull::Yes })
-            };
-            frontend::bind("", name, [], &statement.parameters, put, [], out)
-                .map_err(|_| std::io::ErrorKind::InvalidInput)?;
-            frontend::describe(b'P', "", out)?;
-            frontend::execute("", 0, out)
+    let put = |parameter: &Parameter, out: &mut bytes::BytesMut| {
+        out.extend_from_slice(parameter.value.as_deref().unwrap_or_default().as_bytes());
+        Ok(if parameter.value.is_some() { IsNull::No } else { IsNull::Yes })
+    };
+    frontend::bind("", name, [], &statement.parameters, put, [], out)
+        .map_err(|_| std::io::ErrorKind::InvalidInput)?;
+    frontend::describe(b'P', "", out)?;
+    frontend::execute("", 0, out)
 }
 
 fn take_text(body: &mut &[u8]) -> String {

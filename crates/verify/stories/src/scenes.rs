@@ -94,13 +94,18 @@ pub fn run() -> Result<ExitCode> {
         }
     };
     std::thread::scope(|scope| {
-        let start = |_| std::thread::Builder::new().stack_size(session::STACK_BYTES).spawn_scoped(scope, work);
+        let start =
+            |_| std::thread::Builder::new().stack_size(session::STACK_BYTES).spawn_scoped(scope, work);
         let threads = (0..options.threads).map(start).collect::<Result<Vec<_>, _>>()?;
         threads.into_iter().try_for_each(|it| it.join().expect("a scene's panic is caught"))
     })?;
     let totals = totals.into_inner()?;
     println!("{}\nIn {:.0} s: {totals:?}", meetings.into_inner()?, began.elapsed().as_secs_f64());
-    Ok(if totals.keys().all(|it| ["right", "undecided"].contains(it)) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if totals.keys().all(|it| ["right", "undecided"].contains(it)) {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }
 
 /// Returns what to count the scene as.
@@ -116,13 +121,17 @@ fn examine(seed: u64, options: &Options, meetings: &Mutex<Meetings>) -> Result<&
         Finding::Fault(complaint) => complaint.kind,
     };
     if !options.unshrunk.iter().any(|it| kind.contains(it.as_str())) {
-        scene = shrinking::shrink(scene, |it| matches!(try_scene(it, reference).0, Finding::Fault(it) if it.kind == kind));
+        scene = shrinking::shrink(
+            scene,
+            |it| matches!(try_scene(it, reference).0, Finding::Fault(it) if it.kind == kind),
+        );
     }
     let (Finding::Fault(complaint), performance) = try_scene(&scene, reference) else {
         println!("seed {seed}: it had {kind}, and does not repeat");
         return Ok("unrepeatable");
     };
-    let story = performance.map_or(complaint.details.clone(), |it| writing::story(seed, &scene, &it, &complaint));
+    let story =
+        performance.map_or(complaint.details.clone(), |it| writing::story(seed, &scene, &it, &complaint));
     println!("seed {seed}: {kind}: {}", Vec::from_iter(writing::ingredients(&scene)).join(", "));
     match &options.stories {
         Some(folder) => std::fs::write(folder.join(format!("{seed}.story")), story)?,
@@ -143,24 +152,43 @@ fn try_scene(scene: &Scene, reference: &mut Option<Reference>) -> (Finding, Opti
     (Finding::Fault(Complaint { kind, details }), performance)
 }
 
-fn assess(scene: &Scene, performance: &mut Performance, reference: &mut Option<Reference>) -> Result<Finding> {
+fn assess(
+    scene: &Scene,
+    performance: &mut Performance,
+    reference: &mut Option<Reference>,
+) -> Result<Finding> {
     let fault = |kind, details| Ok(Finding::Fault(Complaint { kind, details }));
     let mut refusals = performance.exchanges.iter().filter_map(|it| it.told.as_ref()?.as_ref().err());
-    if let Some(refusal) = refusals.find(|it| ["XX", "08", "40003"].iter().any(|class| it.code.starts_with(class))) {
+    if let Some(refusal) =
+        refusals.find(|it| ["XX", "08", "40003"].iter().any(|class| it.code.starts_with(class)))
+    {
         return fault("an internal error", refusal.to_string());
     }
     let Some(records) = &performance.records else {
         return fault("an endless wait", "A client is never answered.".into());
     };
-    let (last, ids) = State::read(&connection::must(&mut performance.server, &mut performance.keeper, &State::query(Reading::Tested))?);
+    let (last, ids) = State::read(&connection::must(
+        &mut performance.server,
+        &mut performance.keeper,
+        &State::query(Reading::Tested),
+    )?);
     let history = History { scene, records, last, ids };
-    if let Some(complaint) = rules::failed_audit(&history, &mut performance.server, &mut performance.keeper)? {
+    if let Some(complaint) = rules::failed_audit(&history, &mut performance.server, &mut performance.keeper)?
+    {
         return Ok(Finding::Fault(complaint));
     }
-    Ok(match (judge::judge(&history, Reference::for_scene(scene, reference)?)?, rules::first_breach(&history)) {
-        (Verdict::Wrong(details), _) => return fault("a wrong answer", details),
-        (_, Some(complaint)) => Finding::Fault(complaint),
-        (Verdict::Undecided, None) => Finding::NoVerdict,
-        (Verdict::Explained, None) => Finding::Nothing,
-    })
+    Ok(
+        match (
+            judge::judge(&history, Reference::for_scene(scene, reference)?)?,
+            rules::first_breach(&history),
+        ) {
+            (Verdict::Wrong(details), _) => return fault("a wrong answer", details),
+            (_, Some(complaint)) => Finding::Fault(complaint),
+            (Verdict::Undecided, None) => Finding::NoVerdict,
+            (Verdict::Explained, None) => Finding::Nothing,
+        },
+    )
 }
+
+#[cfg(test)]
+mod tests;

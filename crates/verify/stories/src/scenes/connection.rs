@@ -18,7 +18,11 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 pub type Answer = Result<Vec<String>, Refusal>;
 
 pub fn statement(text: &str, copy_data: Option<&String>) -> Statement {
-    Statement { text: format!("{text};"), copy_data: copy_data.into_iter().cloned().collect(), ..Statement::default() }
+    Statement {
+        text: format!("{text};"),
+        copy_data: copy_data.into_iter().cloned().collect(),
+        ..Statement::default()
+    }
 }
 
 /// The answer to each statement of a request.
@@ -44,7 +48,13 @@ pub fn finish<T>(server: &mut dyn Server, work: impl Future<Output = T>) -> Opti
     output
 }
 
-pub fn connect(server: &mut dyn Server, gateway: usize, user: Option<&str>, database: Option<&str>, prepares: bool) -> Result<Driver> {
+pub fn connect(
+    server: &mut dyn Server,
+    gateway: usize,
+    user: Option<&str>,
+    database: Option<&str>,
+    prepares: bool,
+) -> Result<Driver> {
     let connecting = server.connect(gateway, user, database);
     let link = finish(server, connecting).context("a login is not answered")??;
     Ok(Driver::new(link, prepares, Default::default()))

@@ -71,7 +71,8 @@ impl History<'_> {
         let mut all = Vec::new();
         for (number, (step, told)) in self.steps(place).enumerate() {
             let is_held = |lock: &&Lock| {
-                told.lines().any(|it| *it == lock.proof) && (lock.mode != Mode::Parent || self.scene.has(Kind::ForeignKey))
+                told.lines().any(|it| *it == lock.proof)
+                    && (lock.mode != Mode::Parent || self.scene.has(Kind::ForeignKey))
             };
             all.extend(step.traits.locks.iter().filter(is_held).map(|lock| (number, lock)));
         }
@@ -87,7 +88,8 @@ impl History<'_> {
     /// The keys of a table that other transactions may have had locked during `span`.
     pub fn busy_keys(&self, place: usize, table: Table, span: Span) -> BTreeSet<i32> {
         let (scene, mut keys) = (self.scene, BTreeSet::new());
-        let others = (0..self.records.len()).filter(|&it| it != place && self.records[it].span.overlaps(span));
+        let others =
+            (0..self.records.len()).filter(|&it| it != place && self.records[it].span.overlaps(span));
         for step in others.flat_map(|other| &self.transaction(other).steps) {
             let traits = &step.traits;
             // A transaction that copies a table, or changes it, locks all of it.
@@ -96,7 +98,8 @@ impl History<'_> {
                 return (0..=LAST_KEY).collect();
             }
             keys.extend(traits.reach.iter().filter(|it| it.0 == table).filter_map(|it| it.1));
-            let new_keys = traits.new_keys.iter().filter(|it| it.0 == table && scene.has_postgresql_read_committed);
+            let new_keys =
+                traits.new_keys.iter().filter(|it| it.0 == table && scene.has_postgresql_read_committed);
             keys.extend(new_keys.map(|it| it.1));
             keys.extend((table == COUNTERS).then_some(TRIGGERS_COUNTER));
         }
@@ -115,7 +118,8 @@ impl History<'_> {
                     continue;
                 }
                 let chosen = told.lines().filter_map(|line| line.split(' ').next()?.parse().ok()).collect();
-                let busy = self.busy_keys(place, table, Span { start: record.span.start, end: told.span.end });
+                let busy =
+                    self.busy_keys(place, table, Span { start: record.span.start, end: told.span.end });
                 for (setting, keys) in [(CHOSEN, chosen), (BUSY, busy)] {
                     let keys = Vec::from_iter(keys.iter().map(i32::to_string)).join(",");
                     claim.script.lines.push((format!("SET LOCAL {setting} = '{{{keys}}}'"), None));
@@ -141,7 +145,8 @@ impl History<'_> {
     pub fn failed_script(&self, place: usize) -> Option<(Script, &Refusal)> {
         let (transaction, record) = (self.transaction(place), &self.records[place]);
         let refusal = record.refusal.as_ref().filter(|it| !self.is_excused(it))?;
-        let is_opaque = |it: &Step| it.traits.skips.is_some() || it.traits.changes_schema || it.has("prepare");
+        let is_opaque =
+            |it: &Step| it.traits.skips.is_some() || it.traits.changes_schema || it.has("prepare");
         if transaction.steps.iter().any(is_opaque) {
             return None;
         }

@@ -6,7 +6,10 @@ use session::BulkSizes;
 use simulator::Dice;
 
 use super::migrations::{Architect, FOUNDATIONS, MIGRATIONS, Migration};
-use super::scene::{ACCOUNTS, COUNTERS, Client, Delivery, ITEMS, JOBS, Kind, Level, Line, Scene, Schema, Step, Table, Transaction};
+use super::scene::{
+    ACCOUNTS, COUNTERS, Client, Delivery, ITEMS, JOBS, Kind, Level, Line, Scene, Schema, Step, Table,
+    Transaction,
+};
 use super::statements::{Author, TESTS, Taste, Test, VERBS, Verb};
 use super::steps::{FRAMES, Frame, look_at_locks};
 use crate::simulated::tiny_sizes;
@@ -63,7 +66,8 @@ pub fn invent(seed: u64) -> Scene {
     let mut migrations = if dice.percent(20) { favourites(dice, &MIGRATIONS, 1..=2) } else { Vec::new() };
     let (mut verbs, mut tests) = (favourites(dice, &VERBS, 1..=4), favourites(dice, &TESTS, 1..=3));
     if style == Style::Migrating {
-        migrations = if dice.percent(50) { vec![Migration::Index] } else { favourites(dice, &MIGRATIONS, 1..=2) };
+        migrations =
+            if dice.percent(50) { vec![Migration::Index] } else { favourites(dice, &MIGRATIONS, 1..=2) };
         verbs = vec![verbs[0], Verb::Delta, dice.pick(&[Verb::Update, Verb::Delete])];
         tests = vec![tests[0], Test::Kind, Test::Kind];
     }
@@ -87,11 +91,17 @@ pub fn invent(seed: u64) -> Scene {
     };
     let mut frames = match style {
         Style::Regulars => favourites(dice, &[Frame::Routine, Frame::Routine, Frame::With], 0..=2),
-        Style::Workers => favourites(dice, &[Frame::Loop, Frame::Loop, Frame::Loop, Frame::SkipLocked, Frame::Cursor], 3..=5),
+        Style::Workers => favourites(
+            dice,
+            &[Frame::Loop, Frame::Loop, Frame::Loop, Frame::SkipLocked, Frame::Cursor],
+            3..=5,
+        ),
         Style::Migrating => favourites(dice, &FRAMES, 0..=1),
         Style::Mixed | Style::Crowd => favourites(dice, &FRAMES, 1..=2),
     };
-    frames.extend((migrations.contains(&Migration::Constraint) && dice.percent(40)).then_some(Frame::Unchecked));
+    frames.extend(
+        (migrations.contains(&Migration::Constraint) && dice.percent(40)).then_some(Frame::Unchecked),
+    );
     frames.extend(vec![Frame::Bare; dice.between(1..=3)]);
     let habits = Habits {
         frames,
@@ -102,12 +112,20 @@ pub fn invent(seed: u64) -> Scene {
         meeting_place: match style {
             Style::Migrating => None,
             Style::Workers => dice.percent(50).then_some(COUNTERS),
-            _ => dice.percent(if is_mixed { 45 } else { 90 }).then(|| dice.pick(&[taste.tables[0], COUNTERS])),
+            _ => {
+                dice.percent(if is_mixed { 45 } else { 90 }).then(|| dice.pick(&[taste.tables[0], COUNTERS]))
+            }
         },
         percent_with_census: dice.pick(&[0, 30, 70]),
     };
     let foundation = migrations.contains(&Migration::Foundation).then(|| dice.pick(&FOUNDATIONS));
-    let mut architect = Architect { dice: dice.fork(), tables: &taste.tables, foundation, indexes: Vec::new(), migrations: 0 };
+    let mut architect = Architect {
+        dice: dice.fork(),
+        tables: &taste.tables,
+        foundation,
+        indexes: Vec::new(),
+        migrations: 0,
+    };
     let schema = Schema {
         rows: taste.rows,
         has_citext: dice.percent(30),
@@ -123,7 +141,11 @@ pub fn invent(seed: u64) -> Scene {
         }),
         tiny_sizes,
         is_hot: !is_mixed || dice.percent(30),
-        rehearsals: if dice.percent(if style == Style::Regulars { 30 } else { 3 }) { dice.between(1..=2) } else { 0 },
+        rehearsals: if dice.percent(if style == Style::Regulars { 30 } else { 3 }) {
+            dice.between(1..=2)
+        } else {
+            0
+        },
         schema,
         clients: Vec::new(),
         transactions: Vec::new(),
@@ -161,7 +183,8 @@ fn add_clients(scene: &mut Scene, dice: &mut Dice, style: Style) {
     let is_mixed = !style.is_crowd();
     let (levels, gateways) = (favourites(dice, &LEVELS, 1..=1 + usize::from(is_mixed)), dice.between(1..=3));
     // Only there does a statement outlast the snapshot and the schema with which it began.
-    let levels = if style == Style::Migrating && dice.percent(50) { vec![Level::ReadCommitted] } else { levels };
+    let levels =
+        if style == Style::Migrating && dice.percent(50) { vec![Level::ReadCommitted] } else { levels };
     let percent_prepared = if style == Style::Regulars { 100 } else { dice.pick(&[0, 50, 100]) };
     let percent_impatient = dice.pick(&[0, 0, 0, 0, 50]);
     for place in 0..if is_mixed { dice.between(2..=4) } else { dice.between(4..=5) } {
@@ -177,7 +200,13 @@ fn add_clients(scene: &mut Scene, dice: &mut Dice, style: Style) {
     }
 }
 
-fn add_transactions(scene: &mut Scene, dice: &mut Dice, style: Style, (taste, habits): (&Taste, &Habits), length: usize) {
+fn add_transactions(
+    scene: &mut Scene,
+    dice: &mut Dice,
+    style: Style,
+    (taste, habits): (&Taste, &Habits),
+    length: usize,
+) {
     let count = if style == Style::Regulars { dice.between(2..=3) } else { dice.between(4..=10) };
     let forms = Vec::from_iter((0..count).map(|_| dice.number()));
     for client in 0..scene.clients.len() {
@@ -206,7 +235,10 @@ fn add_transactions(scene: &mut Scene, dice: &mut Dice, style: Style, (taste, ha
 
 fn write_steps(author: &mut Author, habits: &Habits, style: Style, first_mark: i32) -> Vec<Step> {
     let mut count = author.form.pick(&habits.lengths);
-    let opening = habits.meeting_place.filter(|_| author.form.percent(if style == Style::Workers { 40 } else { 80 })).map(|table| (author.form.pick(&[0, 0, 1]), table));
+    let opening = habits
+        .meeting_place
+        .filter(|_| author.form.percent(if style == Style::Workers { 40 } else { 80 }))
+        .map(|table| (author.form.pick(&[0, 0, 1]), table));
     let has_census = count > 1 && author.form.percent(habits.percent_with_census);
     count += i32::from(opening.is_some()) + i32::from(has_census);
     let write = |place: i32| {
@@ -221,7 +253,8 @@ fn write_steps(author: &mut Author, habits: &Habits, style: Style, first_mark: i
                 author.lines(frame)
             }
         };
-        let (definitions, traits) = (std::mem::take(&mut author.definitions), std::mem::take(&mut author.traits));
+        let (definitions, traits) =
+            (std::mem::take(&mut author.definitions), std::mem::take(&mut author.traits));
         Step { mark, lines, definitions, audit: None, traits }
     };
     (0..count).map(write).collect()
@@ -234,7 +267,8 @@ fn wrap(dice: &mut Dice, client: usize, steps: Vec<Step>, is_whole: bool) -> Tra
         (true, 1) => Delivery::Query,
         _ => Delivery::Interactive,
     };
-    let is_block = delivery == Delivery::Interactive || steps.iter().any(|it| it.traits.needs_block) || dice.percent(25);
+    let is_block =
+        delivery == Delivery::Interactive || steps.iter().any(|it| it.traits.needs_block) || dice.percent(25);
     let ending = match dice.between(0..=19) {
         0 | 1 => "ROLLBACK",
         2 => "COMMIT AND CHAIN",
@@ -248,7 +282,13 @@ fn wrap(dice: &mut Dice, client: usize, steps: Vec<Step>, is_whole: bool) -> Tra
 fn add_client_for(scene: &mut Scene, dice: &mut Dice, steps: Vec<Step>) {
     let client = scene.clients.len();
     let level = dice.pick(&scene.clients).level;
-    scene.clients.push(Client { gateway: dice.between(0..=1), level, prepares: false, is_clerk: false, timeout: None });
+    scene.clients.push(Client {
+        gateway: dice.between(0..=1),
+        level,
+        prepares: false,
+        is_clerk: false,
+        timeout: None,
+    });
     for mut step in steps {
         step.mark = 1 + scene.steps().count() as i32;
         let host = dice.between(0..=scene.transactions.len() - 1);
@@ -297,7 +337,11 @@ fn schedule(scene: &mut Scene, dice: &mut Dice, style: Style) {
             }
         }
         let is_at_once = dice.percent(percent_at_once) && !(is_commit && dice.percent(50));
-        now += if is_at_once { dice.micros(10..=1500) } else { dice.millis(3..=if is_commit { 60 } else { 16 }) };
+        now += if is_at_once {
+            dice.micros(10..=1500)
+        } else {
+            dice.millis(3..=if is_commit { 60 } else { 16 })
+        };
         *time = now;
         commits.extend(is_commit.then_some(now));
     }

@@ -47,7 +47,8 @@ struct Judge<'a> {
 
 pub fn judge(history: &History, reference: &mut Reference) -> Result<Verdict> {
     let is_writer = |&place: &usize| {
-        history.records[place].is_committed && history.transaction(place).steps.iter().any(|it| it.traits.outruns_snapshot)
+        history.records[place].is_committed
+            && history.transaction(place).steps.iter().any(|it| it.traits.outruns_snapshot)
     };
     let mut writers = Vec::from_iter((0..history.records.len()).filter(is_writer));
     writers.sort_by_key(|&place| history.records[place].ending.end);
@@ -73,7 +74,9 @@ impl Judge<'_> {
             return self.explains_the_rest();
         }
         for &next in &left {
-            if left.iter().any(|&other| records[other].ending.precedes(records[next].ending)) || !self.draws_in_turn(next) {
+            if left.iter().any(|&other| records[other].ending.precedes(records[next].ending))
+                || !self.draws_in_turn(next)
+            {
                 continue;
             }
             for changes in self.explanations(next, true)? {
@@ -97,7 +100,9 @@ impl Judge<'_> {
             return Ok(false);
         }
         for place in 0..history.records.len() {
-            if !self.order.contains(&place) && (self.explanations(place, false)?.is_empty() || !self.explains_failure(place)?) {
+            if !self.order.contains(&place)
+                && (self.explanations(place, false)?.is_empty() || !self.explains_failure(place)?)
+            {
                 return Ok(false);
             }
         }
@@ -108,8 +113,10 @@ impl Judge<'_> {
     fn meet(&mut self, rank: usize, describe: impl FnOnce() -> String) {
         let progress = 1 + 4 * self.order.len() + rank;
         if progress > self.obstacle.0 {
-            let order = String::from_iter(self.order.iter().map(|&it| name_of(self.history.transaction(it).client)));
-            self.obstacle = (progress, format!("{}\nThat is with the commits in the order [{order}].", describe()));
+            let order =
+                String::from_iter(self.order.iter().map(|&it| name_of(self.history.transaction(it).client)));
+            self.obstacle =
+                (progress, format!("{}\nThat is with the commits in the order [{order}].", describe()));
         }
     }
 
@@ -126,7 +133,9 @@ impl Judge<'_> {
         for (step, lock) in self.history.locks(place).into_iter().filter(|it| it.1.mode >= weakest) {
             for (position, &earlier) in self.order.iter().enumerate() {
                 let held = self.history.locks(earlier);
-                if held.iter().any(|(_, it)| it.row == lock.row && it.mode >= weakest && it.mode.conflicts_with(lock.mode)) {
+                if held.iter().any(|(_, it)| {
+                    it.row == lock.row && it.mode >= weakest && it.mode.conflicts_with(lock.mode)
+                }) {
                     all.push((step, position));
                 }
             }
@@ -136,7 +145,9 @@ impl Judge<'_> {
 
     /// The first state that has all that was committed under the locks which it got before this step.
     fn first_under_locks(&self, place: usize, step: usize) -> usize {
-        let matters = |&(at, position): &(usize, usize)| at < step && self.states[position] != self.states[position + 1];
+        let matters = |&(at, position): &(usize, usize)| {
+            at < step && self.states[position] != self.states[position + 1]
+        };
         self.handovers(place, Mode::Parent).into_iter().filter(matters).map(|it| it.1 + 1).max().unwrap_or(0)
     }
 
@@ -146,9 +157,14 @@ impl Judge<'_> {
         for (step, position) in self.handovers(place, Mode::NoKeyUpdate) {
             let earlier = self.order[position];
             let theirs = history.ids_of(earlier, 0..history.transaction(earlier).steps.len()).max();
-            let ours = history.ids_of(place, step + usize::from(!steps[step].traits.draws_last)..steps.len()).min();
-            if let Some((ours, theirs)) = ours.zip(theirs).filter(|it| it.0 < it.1 && !history.scene.has(Kind::CachedSequence)) {
-                self.meet(0, || format!("The id {ours} was drawn under a lock whose earlier holder has the id {theirs}."));
+            let ours =
+                history.ids_of(place, step + usize::from(!steps[step].traits.draws_last)..steps.len()).min();
+            if let Some((ours, theirs)) =
+                ours.zip(theirs).filter(|it| it.0 < it.1 && !history.scene.has(Kind::CachedSequence))
+            {
+                self.meet(0, || {
+                    format!("The id {ours} was drawn under a lock whose earlier holder has the id {theirs}.")
+                });
                 return false;
             }
         }
@@ -188,7 +204,8 @@ impl Judge<'_> {
         // What it has done so far, and the oldest state that it may still see.
         let mut ways = BTreeMap::from([(Changes::default(), 0)]);
         for (number, (step, told)) in history.steps(place).enumerate() {
-            let (claim, (first, last)) = (history.claim(place, number..number + 1, true), self.window(told.span));
+            let (claim, (first, last)) =
+                (history.claim(place, number..number + 1, true), self.window(told.span));
             if claim.script.lines.is_empty() {
                 continue;
             }
@@ -196,10 +213,16 @@ impl Judge<'_> {
             let mut further = BTreeMap::new();
             for (done, oldest) in ways {
                 let first = first.max(oldest);
-                let mut views = Vec::from_iter((first..=last).map(|seen| (self.states[seen].clone(), seen, false)));
+                let mut views =
+                    Vec::from_iter((first..=last).map(|seen| (self.states[seen].clone(), seen, false)));
                 if step.traits.outruns_snapshot && first < last {
-                    let looks_twice = |table: &str| step.traits.looks.iter().filter(|it| **it == table).count() > 1;
-                    views.extend(self.mixtures(first, last, &done, looks_twice).into_iter().map(|it| (it, first, true)));
+                    let looks_twice =
+                        |table: &str| step.traits.looks.iter().filter(|it| **it == table).count() > 1;
+                    views.extend(
+                        self.mixtures(first, last, &done, looks_twice)
+                            .into_iter()
+                            .map(|it| (it, first, true)),
+                    );
                 }
                 for (view, seen, is_mixed) in views {
                     let view = view.with(&done);
@@ -219,7 +242,13 @@ impl Judge<'_> {
 
     /// Each way to give every row a version that it had from the `first` to the `last` state.
     /// A row that has changed may also be missing, since it may have been replaced by another with its key.
-    fn mixtures(&mut self, first: usize, last: usize, done: &Changes, looks_twice: impl Fn(&str) -> bool) -> Vec<State> {
+    fn mixtures(
+        &mut self,
+        first: usize,
+        last: usize,
+        done: &Changes,
+        looks_twice: impl Fn(&str) -> bool,
+    ) -> Vec<State> {
         let states = &self.states[first..=last];
         let changes = states.windows(2).flat_map(|pair| pair[1].changes_since(&pair[0]).rows.into_keys());
         let mut all = vec![states[0].clone()];
@@ -235,7 +264,10 @@ impl Judge<'_> {
                 state.put(key, version);
                 state
             };
-            all = all.iter().flat_map(|state| versions.iter().map(|version| with(state.clone(), *version))).collect();
+            all = all
+                .iter()
+                .flat_map(|state| versions.iter().map(|version| with(state.clone(), *version)))
+                .collect();
         }
         all
     }
@@ -243,22 +275,36 @@ impl Judge<'_> {
     fn writes_the_newest<'k>(&mut self, seen: &State, mut keys: impl Iterator<Item = &'k Key>) -> bool {
         let newest = &self.states[self.order.len()];
         let lost = keys.find(|key| seen.rows.get(key) != newest.rows.get(key));
-        lost.inspect(|key| self.meet(0, || format!("A write of {key:?} has passed over an earlier one."))).is_none()
+        lost.inspect(|key| self.meet(0, || format!("A write of {key:?} has passed over an earlier one.")))
+            .is_none()
     }
 
     /// What the script does to this state, if it gets the claimed answers there.
-    fn try_out(&mut self, place: usize, state: &State, claim: &Claim, commits: bool) -> Result<Option<Changes>> {
+    fn try_out(
+        &mut self,
+        place: usize,
+        state: &State,
+        claim: &Claim,
+        commits: bool,
+    ) -> Result<Option<Changes>> {
         let Some(outcome) = self.ask(state, &claim.script)? else { return Ok(None) };
-        let Some(line) = claim.first_difference(&outcome.answers) else { return Ok(Some(outcome.changes.clone())) };
+        let Some(line) = claim.first_difference(&outcome.answers) else {
+            return Ok(Some(outcome.changes.clone()));
+        };
         let name = name_of(self.history.transaction(place).client);
         self.meet(if commits { 0 } else { 2 }, || {
-            let (text, told) = (&claim.script.lines[line].0, claim.answers[line].as_ref().map(show).unwrap_or_default());
+            let (text, told) =
+                (&claim.script.lines[line].0, claim.answers[line].as_ref().map(show).unwrap_or_default());
             format!("[{name}] {text}\nwas told: {told}\nand alone gets: {}", show(&outcome.answers[line]))
         });
         Ok(None)
     }
 
-    fn ask(&mut self, state: &State, script: &Script) -> Result<Option<std::rc::Rc<super::reference::Outcome>>> {
+    fn ask(
+        &mut self,
+        state: &State,
+        script: &Script,
+    ) -> Result<Option<std::rc::Rc<super::reference::Outcome>>> {
         self.questions += 1;
         self.has_doubt |= self.questions > MOST_QUESTIONS;
         if self.questions > MOST_QUESTIONS { Ok(None) } else { self.reference.run(state, script) }
@@ -274,7 +320,9 @@ impl Judge<'_> {
         }
         for seen in first..=last {
             let outcome = self.ask(&self.states[seen].clone(), &script)?;
-            if outcome.is_some_and(|it| it.answers.iter().any(|it| it.as_ref().is_err_and(|it| is_same_error(it, refusal)))) {
+            if outcome.is_some_and(|it| {
+                it.answers.iter().any(|it| it.as_ref().is_err_and(|it| is_same_error(it, refusal)))
+            }) {
                 return Ok(true);
             }
         }

@@ -18,8 +18,17 @@ const TAKEN: [(&str, &str); 8] = [
 ];
 
 /// No metric counts these, so they count wherever a transaction has the part that asks for them.
-const ASKED: [&str; 9] =
-    ["delta", "draw", "skip locked", "rollback to", "caught error", "cursor", "copy", "wide rows", "pipeline"];
+const ASKED: [&str; 9] = [
+    "delta",
+    "draw",
+    "skip locked",
+    "rollback to",
+    "caught error",
+    "cursor",
+    "copy",
+    "wide rows",
+    "pipeline",
+];
 
 #[derive(Default)]
 pub struct Meetings(BTreeMap<(&'static str, &'static str), u64>);
@@ -33,7 +42,8 @@ impl Meetings {
         for (transaction, record) in scene.transactions.iter().zip(records) {
             let taken = TAKEN.iter().filter(|it| record.risen_metrics.contains(it.1)).map(|it| it.0);
             let is_asked = |part: &&str| {
-                transaction.steps.iter().any(|it| it.has(part)) || *part == "pipeline" && transaction.delivery == Delivery::Pipeline
+                transaction.steps.iter().any(|it| it.has(part))
+                    || *part == "pipeline" && transaction.delivery == Delivery::Pipeline
             };
             let met = BTreeSet::from_iter(taken.chain(ASKED.into_iter().filter(is_asked)));
             for pair in met.iter().flat_map(|one| met.iter().map(|other| (*one, *other))) {

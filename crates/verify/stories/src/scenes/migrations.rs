@@ -5,7 +5,9 @@
 
 use simulator::Dice;
 
-use super::scene::{ACCOUNTS, Addition, Audit, COUNTERS, ENTRIES, EXTRA, ITEMS, JOBS, Kind, Step, Table, either};
+use super::scene::{
+    ACCOUNTS, Addition, Audit, COUNTERS, ENTRIES, EXTRA, ITEMS, JOBS, Kind, Step, Table, either,
+};
 use super::scene::{Line, Traits};
 use super::tables::TRIGGERS_COUNTER;
 
@@ -39,7 +41,10 @@ pub const FOUNDATIONS: [Foundation; 4] = [
         definition: "CREATE DOMAIN brief AS text CONSTRAINT is_brief CHECK (length(VALUE) < 4)",
         usage: "word::brief::text",
         may_fail: true,
-        changes: &["ALTER DOMAIN brief DROP CONSTRAINT is_brief", "ALTER DOMAIN brief ADD CHECK (VALUE <> 'ann')"],
+        changes: &[
+            "ALTER DOMAIN brief DROP CONSTRAINT is_brief",
+            "ALTER DOMAIN brief ADD CHECK (VALUE <> 'ann')",
+        ],
     },
     Foundation {
         definition: "CREATE TEXT SEARCH CONFIGURATION words (COPY = english)",
@@ -89,7 +94,11 @@ impl Architect<'_> {
             all.push(Addition { kind: Kind::Index, definitions, audit: Some(audit) });
         }
         let mut add_constraint = |kind, (name, definition, breaches): (String, String, String)| {
-            all.push(Addition { kind, definitions: vec![definition], audit: Some(Audit::Constraint { name, breaches }) })
+            all.push(Addition {
+                kind,
+                definitions: vec![definition],
+                audit: Some(Audit::Constraint { name, breaches }),
+            })
         };
         let table = self.dice.pick(self.tables);
         if self.dice.percent(35) {
@@ -99,7 +108,8 @@ impl Architect<'_> {
             add_constraint(Kind::Unique, unique("one_code", table));
         }
         if self.dice.percent(if self.tables.contains(&ITEMS) { 60 } else { 10 }) {
-            let actions = ["", " ON DELETE CASCADE ON UPDATE CASCADE", " ON DELETE SET NULL", " INITIALLY DEFERRED"];
+            let actions =
+                ["", " ON DELETE CASCADE ON UPDATE CASCADE", " ON DELETE SET NULL", " INITIALLY DEFERRED"];
             let action = self.dice.pick(&actions);
             let kind = if action.contains("DEFERRED") { Kind::DeferredKey } else { Kind::ForeignKey };
             add_constraint(kind, foreign_key("owned", ITEMS, action));
@@ -145,7 +155,9 @@ impl Architect<'_> {
         let expression = match self.foundation.filter(|_| self.dice.percent(70)) {
             Some(Foundation { definition, usage, may_fail, .. }) => {
                 let body = match if may_fail { 0 } else { self.dice.between(0..=3) } {
-                    0 => format!("LANGUAGE plpgsql AS $$ BEGIN RETURN {usage}; EXCEPTION WHEN others THEN RETURN 'other'; END $$"),
+                    0 => format!(
+                        "LANGUAGE plpgsql AS $$ BEGIN RETURN {usage}; EXCEPTION WHEN others THEN RETURN 'other'; END $$"
+                    ),
                     1 => format!("LANGUAGE plpgsql AS $$ BEGIN RETURN {usage}; END $$"),
                     2 => format!("LANGUAGE sql AS $$ SELECT {usage} $$"),
                     _ => format!("RETURN {usage}"),
@@ -157,7 +169,19 @@ impl Architect<'_> {
             None => {
                 predicate = self.dice.pick(&["true", "true", "true", "true", "true", "amount >= 3"]);
                 rest = self.dice.pick(&["", "", "", " INCLUDE (amount)"]);
-                self.dice.pick(&["kind", "kind", "kind", "kind", "kind", "kind", "amount", "label", "lower(label::text)"]).into()
+                self.dice
+                    .pick(&[
+                        "kind",
+                        "kind",
+                        "kind",
+                        "kind",
+                        "kind",
+                        "kind",
+                        "amount",
+                        "label",
+                        "lower(label::text)",
+                    ])
+                    .into()
             }
         };
         let partial = if predicate == "true" { String::new() } else { format!(" WHERE {predicate}") };
@@ -190,7 +214,9 @@ impl Architect<'_> {
                     _ => foreign_key(&name, JOBS, validity),
                 };
                 let owner = add.split(' ').nth(2).unwrap_or(table);
-                let validate = add.ends_with("NOT VALID").then(|| format!("ALTER TABLE {owner} VALIDATE CONSTRAINT {name}"));
+                let validate = add
+                    .ends_with("NOT VALID")
+                    .then(|| format!("ALTER TABLE {owner} VALIDATE CONSTRAINT {name}"));
                 audit = Some(Audit::Constraint { name, breaches });
                 ("new constraint", [add].into_iter().chain(validate).collect())
             }
@@ -244,6 +270,13 @@ fn unique(name: &str, table: Table) -> Constraint {
 }
 
 fn foreign_key(name: &str, child: Table, rest: &str) -> Constraint {
-    let add = format!("ALTER TABLE {child} ADD CONSTRAINT {name} FOREIGN KEY (kind) REFERENCES {ACCOUNTS}{rest}");
-    (name.into(), add, format!("SELECT mark FROM {child} WHERE kind + 0 NOT IN (SELECT id + 0 FROM {ACCOUNTS}) AND kind > 0"))
+    let add =
+        format!("ALTER TABLE {child} ADD CONSTRAINT {name} FOREIGN KEY (kind) REFERENCES {ACCOUNTS}{rest}");
+    (
+        name.into(),
+        add,
+        format!(
+            "SELECT mark FROM {child} WHERE kind + 0 NOT IN (SELECT id + 0 FROM {ACCOUNTS}) AND kind > 0"
+        ),
+    )
 }

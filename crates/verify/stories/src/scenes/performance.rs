@@ -10,7 +10,9 @@ use futures_util::future::{join, join_all};
 use simulator::{Clock, Cluster};
 
 use super::connection::{Answer, DATABASE, answer, answers, ask, connect, finish, must, statement};
-use super::scene::{ACCOUNTS, CLERK, COUNTERS, Client, Delivery, ITEMS, JOBS, Level, Line, Reading, Scene, Transaction};
+use super::scene::{
+    ACCOUNTS, CLERK, COUNTERS, Client, Delivery, ITEMS, JOBS, Level, Line, Reading, Scene, Transaction,
+};
 use super::tables::{State, definitions};
 use crate::driver::Driver;
 use crate::metering::Meter;
@@ -100,7 +102,11 @@ struct Actor {
 
 pub fn settings(client: &Client) -> Vec<String> {
     let level = format!("SET default_transaction_isolation = '{}'", client.level.name());
-    (client.level != Level::ReadCommitted).then_some(level).into_iter().chain(client.timeout.clone()).collect()
+    (client.level != Level::ReadCommitted)
+        .then_some(level)
+        .into_iter()
+        .chain(client.timeout.clone())
+        .collect()
 }
 
 pub fn perform(scene: &Scene) -> Result<Performance> {
@@ -109,7 +115,11 @@ pub fn perform(scene: &Scene) -> Result<Performance> {
     let mut founder = connect(&mut server, 0, None, None, false)?;
     must(&mut server, &mut founder, &format!("CREATE DATABASE {DATABASE}"))?;
     if scene.has_postgresql_read_committed {
-        must(&mut server, &mut founder, &format!("ALTER DATABASE {DATABASE} SET ledgerline.read_committed = 'postgresql'"))?;
+        must(
+            &mut server,
+            &mut founder,
+            &format!("ALTER DATABASE {DATABASE} SET ledgerline.read_committed = 'postgresql'"),
+        )?;
     }
     let mut keeper = connect(&mut server, 0, None, Some(DATABASE), false)?;
     let mut preparations = vec![definitions(scene, Reading::Tested).join(";\n    ")];
@@ -138,7 +148,8 @@ pub fn perform(scene: &Scene) -> Result<Performance> {
             _ = stage.exchange(scene.clients.len(), shown, false, keeper.run(statement(&text, None))).await;
         }
     };
-    let records = finish(&mut server, join(play(stage, &scene.transactions, &mut actors), cancel)).map(|it| it.0);
+    let records =
+        finish(&mut server, join(play(stage, &scene.transactions, &mut actors), cancel)).map(|it| it.0);
     server.meter.is_on.set(false);
     Ok(Performance { preparations, exchanges: stage.exchanges.take(), records, server, keeper })
 }
@@ -172,8 +183,10 @@ fn filling(scene: &Scene) -> Vec<String> {
 
 /// Runs the transactions that can be repeated, and then puts the first rows back.
 fn rehearse(scene: &Scene, server: &mut Simulated, actors: &mut [Actor], keeper: &mut Driver) -> Result<()> {
-    let repeatable = |it: &&Transaction| it.steps.iter().all(|it| !it.traits.changes_schema && !it.has("prepare"));
-    let (stage, transactions) = (Stage::open(server), Vec::from_iter(scene.transactions.iter().filter(repeatable).cloned()));
+    let repeatable =
+        |it: &&Transaction| it.steps.iter().all(|it| !it.traits.changes_schema && !it.has("prepare"));
+    let (stage, transactions) =
+        (Stage::open(server), Vec::from_iter(scene.transactions.iter().filter(repeatable).cloned()));
     finish(server, play(&stage, &transactions, actors)).context("a rehearsal never ends")?;
     for table in [ITEMS, JOBS, ACCOUNTS] {
         let one = format!("DELETE FROM {table} WHERE id = (SELECT min(id) FROM {table})");
@@ -206,14 +219,25 @@ impl Stage {
         self.events.get()
     }
 
-    async fn exchange(&self, client: usize, statement: Statement, is_pipeline: bool, reply: impl Future<Output = Reply>) -> (Reply, Span) {
+    async fn exchange(
+        &self,
+        client: usize,
+        statement: Statement,
+        is_pipeline: bool,
+        reply: impl Future<Output = Reply>,
+    ) -> (Reply, Span) {
         let (place, span) = (self.exchanges.borrow().len(), Span { start: self.next_event(), end: u32::MAX });
         let exchange = Exchange { client, statement, is_pipeline, span, times: [self.now(); 2], told: None };
         self.exchanges.borrow_mut().push(exchange);
         let reply = reply.await;
         let exchange = &mut self.exchanges.borrow_mut()[place];
         (exchange.span.end, exchange.times[1]) = (self.next_event(), self.now());
-        exchange.told = Some(reply.as_ref().map(|it| reply::lines(it, exchange.statement.text.contains("ORDER BY"))).map_err(Refusal::clone));
+        exchange.told = Some(
+            reply
+                .as_ref()
+                .map(|it| reply::lines(it, exchange.statement.text.contains("ORDER BY")))
+                .map_err(Refusal::clone),
+        );
         (reply, exchange.span)
     }
 }
@@ -224,7 +248,10 @@ fn tested(line: &Line) -> Statement {
 
 /// A driver would make a parameter of a routine's argument, which [`Driver`] cannot know to be safe.
 fn with_argument(mut statement: Statement) -> Statement {
-    let call = statement.text.strip_suffix(");").filter(|it| it.starts_with("SELECT * FROM routine_") && !it.contains(';'));
+    let call = statement
+        .text
+        .strip_suffix(");")
+        .filter(|it| it.starts_with("SELECT * FROM routine_") && !it.contains(';'));
     if let Some((call, argument)) = call.and_then(|it| it.split_once('(')) {
         statement.parameters.push(Parameter { oid: 0, value: Some(argument.into()) });
         statement.text = format!("{call}($1);");
@@ -244,7 +271,8 @@ impl Actor {
             Delivery::Interactive => self.converse(stage, transaction).await,
             _ => self.send_whole(stage, transaction).await,
         };
-        record.is_committed = record.refusal.is_none() && (!transaction.is_block || transaction.ending != "ROLLBACK");
+        record.is_committed =
+            record.refusal.is_none() && (!transaction.is_block || transaction.ending != "ROLLBACK");
         if transaction.is_block && (record.refusal.is_some() || transaction.ending == "COMMIT AND CHAIN") {
             // A cancel may hit this too.
             for _ in 0..8 {
@@ -268,14 +296,16 @@ impl Actor {
             }
             let mut told = StepRecord::default();
             for (place, line) in step.lines.iter().enumerate() {
-                let is_rescue = line.text.starts_with("ROLLBACK TO") && !matches!(told.answers.first(), Some(Some(Err(_))));
+                let is_rescue = line.text.starts_with("ROLLBACK TO")
+                    && !matches!(told.answers.first(), Some(Some(Err(_))));
                 if record.refusal.is_some() && !is_rescue {
                     told.answers.push(None);
                     continue;
                 }
                 stage.wait_until(line.at).await;
                 let (reply, span) = self.send(stage, tested(line)).await;
-                told.span = Span { start: if place == 0 { span.start } else { told.span.start }, end: span.end };
+                told.span =
+                    Span { start: if place == 0 { span.start } else { told.span.start }, end: span.end };
                 told.answers.push(Some(answer(&reply)));
                 (record.refusal, record.ending) = (reply.err(), span);
             }
@@ -301,7 +331,16 @@ impl Actor {
             ..Statement::default()
         };
         let (reply, span) = match transaction.delivery {
-            Delivery::Pipeline => stage.exchange(self.client, joined, true, self.driver.run_pipeline(statements.into_iter().map(with_argument).collect())).await,
+            Delivery::Pipeline => {
+                stage
+                    .exchange(
+                        self.client,
+                        joined,
+                        true,
+                        self.driver.run_pipeline(statements.into_iter().map(with_argument).collect()),
+                    )
+                    .await
+            }
             _ => self.send(stage, joined).await,
         };
         let mut record = Record { ending: span, ..Record::default() };
@@ -310,7 +349,8 @@ impl Actor {
             Ok(events) => {
                 let mut told = answers(&events).into_iter().skip(usize::from(transaction.is_block));
                 for step in &transaction.steps {
-                    let answers = step.lines.iter().map(|_| Some(Ok(told.next().unwrap_or_default()))).collect();
+                    let answers =
+                        step.lines.iter().map(|_| Some(Ok(told.next().unwrap_or_default()))).collect();
                     record.steps.push(StepRecord { answers, span });
                 }
             }

@@ -43,7 +43,8 @@ impl Reference {
         let definitions = definitions(scene, Reading::Plain);
         let differs = |own: &Vec<String>| {
             let is_spare = |text: &String| text.starts_with("CREATE FUNCTION") || text.contains(CLERK);
-            definitions.iter().any(|it| !own.contains(it)) || own.iter().any(|it| !definitions.contains(it) && !is_spare(it))
+            definitions.iter().any(|it| !own.contains(it))
+                || own.iter().any(|it| !definitions.contains(it) && !is_spare(it))
         };
         if at_hand.as_ref().is_none_or(|it| differs(&it.definitions)) {
             let mut server = Simulated::on(Cluster::start(), BulkSizes::default(), false);
@@ -80,7 +81,8 @@ impl Reference {
         let mut answers = Vec::new();
         for (text, copy_data) in &script.lines {
             let reply = finish(server, driver.run(statement(text, copy_data.as_ref())));
-            answers.push(answer(&reply.ok_or_else(|| anyhow::anyhow!("the reference does not answer {text}"))?));
+            answers
+                .push(answer(&reply.ok_or_else(|| anyhow::anyhow!("the reference does not answer {text}"))?));
         }
         let mut changes = Changes::default();
         if answers.last().is_none_or(Result::is_ok) {

@@ -20,7 +20,14 @@ pub fn shrink(mut scene: Scene, mut still_fails: impl FnMut(&Scene) -> bool) -> 
     }
     loop {
         let mut has_shrunk = false;
-        for simplify in [without_transaction, without_step, without_addition, with_plainer_setting, with_plainer_client, with_plainer_delivery] {
+        for simplify in [
+            without_transaction,
+            without_step,
+            without_addition,
+            with_plainer_setting,
+            with_plainer_client,
+            with_plainer_delivery,
+        ] {
             // From the end, so that a removal leaves the earlier places as they are.
             for place in (0..places(&scene)).rev() {
                 let mut simpler = scene.clone();
@@ -37,7 +44,10 @@ pub fn shrink(mut scene: Scene, mut still_fails: impl FnMut(&Scene) -> bool) -> 
 
 /// No simplification has more places than this.
 fn places(scene: &Scene) -> usize {
-    8 + 3 * scene.steps().count() + 4 * scene.clients.len() + scene.cancels.len() + scene.schema.additions.len()
+    8 + 3 * scene.steps().count()
+        + 4 * scene.clients.len()
+        + scene.cancels.len()
+        + scene.schema.additions.len()
 }
 
 /// `None` if it had that value already.
@@ -46,7 +56,8 @@ fn set<T: PartialEq>(field: &mut T, value: T) -> Option<()> {
 }
 
 fn without_transaction(scene: &mut Scene, place: usize) -> Option<()> {
-    (place < scene.transactions.len() && scene.transactions.len() > 1).then(|| _ = scene.transactions.remove(place))
+    (place < scene.transactions.len() && scene.transactions.len() > 1)
+        .then(|| _ = scene.transactions.remove(place))
 }
 
 fn without_step(scene: &mut Scene, mut place: usize) -> Option<()> {
@@ -102,7 +113,13 @@ fn at_a_storys_pace(scene: &mut Scene) -> Option<()> {
 fn with_plainer_client(scene: &mut Scene, place: usize) -> Option<()> {
     let is_used = scene.transactions.iter().any(|it| it.client == place / 4);
     let client = scene.clients.get_mut(place / 4)?;
-    let plain = super::scene::Client { level: Level::ReadCommitted, prepares: false, is_clerk: false, timeout: None, ..*client };
+    let plain = super::scene::Client {
+        level: Level::ReadCommitted,
+        prepares: false,
+        is_clerk: false,
+        timeout: None,
+        ..*client
+    };
     match place % 4 {
         _ if !is_used => set(client, plain),
         0 => set(&mut client.level, plain.level),
@@ -118,7 +135,10 @@ fn with_plainer_delivery(scene: &mut Scene, place: usize) -> Option<()> {
     let needs_block = transaction.steps.iter().any(|it| it.traits.needs_block);
     match place % 3 {
         0 if transaction.delivery == Delivery::Pipeline => set(&mut transaction.delivery, Delivery::Query),
-        1 if transaction.is_block && !needs_block && (is_single || transaction.delivery != Delivery::Interactive) => {
+        1 if transaction.is_block
+            && !needs_block
+            && (is_single || transaction.delivery != Delivery::Interactive) =>
+        {
             if transaction.delivery == Delivery::Interactive {
                 transaction.delivery = Delivery::Query;
             }

@@ -158,7 +158,8 @@ impl Author<'_> {
         if table == COUNTERS || self.form.percent(self.taste.percent_by_key) {
             self.traits.looks.push(table);
             let key = self.key(table);
-            let further = if self.form.percent(15) { format!(" AND {}", self.test(table)) } else { String::new() };
+            let further =
+                if self.form.percent(15) { format!(" AND {}", self.test(table)) } else { String::new() };
             return Condition { text: format!("t.id = {key}{further}"), key: Some(key) };
         }
         Condition { text: self.search(table), key: None }
@@ -184,11 +185,16 @@ impl Author<'_> {
             Test::Volatile => {
                 self.note("volatile condition");
                 self.definitions.push(
-                    "CREATE FUNCTION as_is(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN n; END $$".into(),
+                    "CREATE FUNCTION as_is(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN n; END $$"
+                        .into(),
                 );
                 format!("t.kind = {} AND as_is(t.id) > 0", self.small())
             }
-            Test::Membership => format!("t.id IN (SELECT o.kind FROM {} o WHERE o.amount > {})", self.joined(table), self.small()),
+            Test::Membership => format!(
+                "t.id IN (SELECT o.kind FROM {} o WHERE o.amount > {})",
+                self.joined(table),
+                self.small()
+            ),
             Test::Existence => {
                 let (not, other) = (self.form.pick(&["", "NOT "]), self.joined(table));
                 format!("{not}EXISTS (SELECT FROM {other} o WHERE o.kind = t.id)")
@@ -219,10 +225,12 @@ impl Author<'_> {
     /// Reads the rows that others are likeliest to have written, and so shows which state its transaction has.
     pub fn census(&mut self) -> String {
         self.note("read");
-        let ids = Vec::from_iter((1..=3).chain(self.taste.rows + 1..=self.taste.rows + 3).map(|it| it.to_string()));
+        let ids =
+            Vec::from_iter((1..=3).chain(self.taste.rows + 1..=self.taste.rows + 3).map(|it| it.to_string()));
         let tables = std::collections::BTreeSet::from_iter(self.taste.tables.iter().copied());
         self.traits.looks.extend(&tables);
-        let of = |table| format!("SELECT id, kind, amount, label FROM {table} WHERE id IN ({})", ids.join(", "));
+        let of =
+            |table| format!("SELECT id, kind, amount, label FROM {table} WHERE id IN ({})", ids.join(", "));
         Vec::from_iter(tables.into_iter().map(of)).join(" UNION ALL ")
     }
 
@@ -261,7 +269,9 @@ impl Author<'_> {
             1 => format!("SELECT t.id, t.amount FROM {table} t WHERE {test} ORDER BY t.id LIMIT 2"),
             2 => {
                 let (join, other) = (self.form.pick(&["JOIN", "LEFT JOIN"]), self.joined(table));
-                format!("SELECT t.id, t.amount, j.id, j.amount FROM {table} t {join} {other} j ON j.kind = t.id WHERE {test}")
+                format!(
+                    "SELECT t.id, t.amount, j.id, j.amount FROM {table} t {join} {other} j ON j.kind = t.id WHERE {test}"
+                )
             }
             3 => {
                 let other = self.joined(table);
@@ -282,10 +292,19 @@ impl Author<'_> {
         let value = if column == "kind" { self.small().to_string() } else { self.label().into() };
         let (inner, tells_spellings_apart) = match self.form.between(0..=4) {
             0 => (format!("SELECT {column}, sum(amount) AS n FROM {table} GROUP BY {column}"), false),
-            1 => (format!("SELECT DISTINCT ON ({column}) {column}, id AS n FROM {table} ORDER BY {column}, id"), true),
-            2 => (format!("SELECT {column}, rank() OVER (PARTITION BY {column} ORDER BY id) AS n FROM {table}"), true),
+            1 => (
+                format!("SELECT DISTINCT ON ({column}) {column}, id AS n FROM {table} ORDER BY {column}, id"),
+                true,
+            ),
+            2 => (
+                format!("SELECT {column}, rank() OVER (PARTITION BY {column} ORDER BY id) AS n FROM {table}"),
+                true,
+            ),
             3 => (format!("SELECT {column}, sum(amount) OVER (PARTITION BY kind) AS n FROM {table}"), true),
-            _ => (format!("SELECT {column}, amount AS n FROM {table} UNION SELECT {column}, id FROM {JOBS}"), false),
+            _ => (
+                format!("SELECT {column}, amount AS n FROM {table} UNION SELECT {column}, id FROM {JOBS}"),
+                false,
+            ),
         };
         let test = match self.form.between(0..=3) {
             0 if tells_spellings_apart => format!("{column}::text = '{value}'"),
@@ -314,7 +333,9 @@ impl Author<'_> {
             1 => format!("SELECT {columns} FROM {table} t WHERE {test} ORDER BY t.id LIMIT 2 {clause}"),
             2 => {
                 let other = self.joined(table);
-                format!("SELECT {columns}, j.amount FROM {table} t JOIN {other} j ON j.id = t.kind WHERE {test} {clause} OF t")
+                format!(
+                    "SELECT {columns}, j.amount FROM {table} t JOIN {other} j ON j.id = t.kind WHERE {test} {clause} OF t"
+                )
             }
             _ => format!("SELECT {columns} FROM {table} t WHERE {test} {clause}"),
         })
@@ -322,7 +343,8 @@ impl Author<'_> {
 
     fn advisory_lock(&mut self) -> Piece {
         self.note("advisory lock");
-        let (suffix, mode) = self.form.pick(&[("", Mode::Update), ("", Mode::Update), ("_shared", Mode::Share)]);
+        let (suffix, mode) =
+            self.form.pick(&[("", Mode::Update), ("", Mode::Update), ("_shared", Mode::Share)]);
         let key = self.key(COUNTERS);
         self.holds(ADVISORY, Some(key), mode, "SELECT 1");
         query(format!("SELECT pg_advisory_xact_lock{suffix}({key})"))
@@ -334,10 +356,14 @@ impl Author<'_> {
         self.holds(table, key, Mode::NoKeyUpdate, "UPDATE 1");
         let text = match self.form.between(0..=6) {
             0 => format!("UPDATE {table} t SET amount = t.amount - {amount} WHERE {test}"),
-            1 => format!("UPDATE {table} t SET amount = t.amount - {amount} WHERE {test} AND t.amount >= {amount}"),
+            1 => format!(
+                "UPDATE {table} t SET amount = t.amount - {amount} WHERE {test} AND t.amount >= {amount}"
+            ),
             2 => {
                 let other = self.joined(table);
-                format!("UPDATE {table} t SET amount = t.amount + j.amount FROM {other} j WHERE j.id = t.kind AND {test}")
+                format!(
+                    "UPDATE {table} t SET amount = t.amount + j.amount FROM {other} j WHERE j.id = t.kind AND {test}"
+                )
             }
             _ => format!("UPDATE {table} t SET amount = t.amount + {amount} WHERE {test}"),
         };
@@ -383,7 +409,9 @@ impl Author<'_> {
         self.holds(table, key, Mode::Update, "DELETE 1");
         self.involves_relatives(table);
         let text = match self.form.percent(15) {
-            true => format!("DELETE FROM {table} t USING {} j WHERE j.id = t.kind AND {test}", self.joined(table)),
+            true => {
+                format!("DELETE FROM {table} t USING {} j WHERE j.id = t.kind AND {test}", self.joined(table))
+            }
             false => format!("DELETE FROM {table} t WHERE {test}"),
         };
         self.returning(text)
@@ -410,10 +438,13 @@ impl Author<'_> {
         let (key, insertion) = (self.new_key(table), Author::insertion(table));
         let (row, kind) = self.new_row(table, key);
         let text = match self.form.between(0..=4) {
-            0 => format!("{insertion} SELECT {row} WHERE (SELECT count(*) FROM {table} WHERE kind = {kind}) < {}", {
-                self.traits.looks.push(table);
-                self.taste.rows / 3 + self.small()
-            }),
+            0 => format!(
+                "{insertion} SELECT {row} WHERE (SELECT count(*) FROM {table} WHERE kind = {kind}) < {}",
+                {
+                    self.traits.looks.push(table);
+                    self.taste.rows / 3 + self.small()
+                }
+            ),
             1 => {
                 self.note("insert from a query");
                 self.traits.reach.push((table, None));
@@ -457,7 +488,9 @@ impl Author<'_> {
         self.traits.looks.extend([table, table]);
         let source = match self.form.percent(50) {
             true => format!("(VALUES ({}, {})) s (id, amount)", self.new_key(table), self.small()),
-            false => format!("(SELECT id, amount FROM {} WHERE kind = {}) s", self.joined(table), self.small()),
+            false => {
+                format!("(SELECT id, amount FROM {} WHERE kind = {}) s", self.joined(table), self.small())
+            }
         };
         let removal = self.form.pick(&["", "WHEN MATCHED AND t.amount > 4 THEN DELETE "]);
         command(format!(
@@ -471,7 +504,10 @@ impl Author<'_> {
         self.note("draw");
         let mark = self.mark.clone();
         match self.form.between(0..=6) {
-            0 => command(format!("INSERT INTO {ENTRIES} (mark) SELECT {mark} FROM {table} t WHERE {}", self.condition(table).text)),
+            0 => command(format!(
+                "INSERT INTO {ENTRIES} (mark) SELECT {mark} FROM {table} t WHERE {}",
+                self.condition(table).text
+            )),
             1 => command(format!("INSERT INTO {ENTRIES} (mark) VALUES ({mark}), ({mark})")),
             _ => {
                 self.traits.proof_of_draw = Some("INSERT 0 1".into());

@@ -22,7 +22,10 @@ pub enum Frame {
 
 pub const FRAMES: [Frame; 13] = {
     use Frame::*;
-    [With, Routine, Routine, Loop, Loop, Savepoint, Savepoint, Cursor, SkipLocked, SkipLocked, Copy, Function, Aside]
+    [
+        With, Routine, Routine, Loop, Loop, Savepoint, Savepoint, Cursor, SkipLocked, SkipLocked, Copy,
+        Function, Aside,
+    ]
 };
 
 /// The reference cannot know which rows were locked. These settings tell it the ids that a search got, and those that it may have skipped.
@@ -38,9 +41,15 @@ fn name_for(kind: &str, text: &str) -> String {
 
 /// Asks who may still fill a gap in the entries' ids, as a reader that follows them does.
 pub fn look_at_locks(mark: i32) -> Step {
-    let query = format!("SELECT count(DISTINCT pid) FROM pg_locks WHERE relation = '{ENTRIES}_id_seq'::regclass");
+    let query =
+        format!("SELECT count(DISTINCT pid) FROM pg_locks WHERE relation = '{ENTRIES}_id_seq'::regclass");
     let traits = Traits { parts: vec!["pg_locks"], counts_drawers: true, ..Traits::default() };
-    Step { mark, lines: vec![Line { text: either(&query, ""), ..Line::default() }], traits, ..Step::default() }
+    Step {
+        mark,
+        lines: vec![Line { text: either(&query, ""), ..Line::default() }],
+        traits,
+        ..Step::default()
+    }
 }
 
 impl Author<'_> {
@@ -64,7 +73,8 @@ impl Author<'_> {
     fn with(&mut self) -> String {
         self.note("with");
         let (table, mark) = (self.table(), self.mark.clone());
-        let verb = self.form.pick(&[Verb::Delta, Verb::Delta, Verb::Update, Verb::Delete, Verb::Lock, Verb::Upsert]);
+        let verb =
+            self.form.pick(&[Verb::Delta, Verb::Delta, Verb::Update, Verb::Delete, Verb::Lock, Verb::Upsert]);
         let Piece { text, returns_rows } = self.statement_of(verb, table);
         let first = format!("WITH w AS ({text}{})", if returns_rows { "" } else { " RETURNING t.id" });
         let locks = std::mem::take(&mut self.traits.locks);
@@ -75,7 +85,9 @@ impl Author<'_> {
                 let (other, amount) = (self.table_but(written), self.small());
                 self.traits.reach.push((other, None));
                 self.traits.looks.push(other);
-                format!("{first} UPDATE {other} SET amount = amount + {amount} WHERE id IN (SELECT id FROM w)")
+                format!(
+                    "{first} UPDATE {other} SET amount = amount + {amount} WHERE id IN (SELECT id FROM w)"
+                )
             }
             _ => {
                 self.note("draw");
@@ -194,12 +206,18 @@ impl Author<'_> {
         self.call(|author| {
             let table = author.table_but(COUNTERS);
             let source = author.source(table, false, "");
-            let mut body = String::from_iter((0..author.form.between(0..=4)).map(|_| format!("\n    {};", author.bystander().text)));
+            let mut body = String::from_iter(
+                (0..author.form.between(0..=4)).map(|_| format!("\n    {};", author.bystander().text)),
+            );
             if author.form.percent(75) {
                 author.traits.reach.push((table, None));
                 author.traits.looks.push(table);
                 author.involves_relatives(table);
-                let assignment = author.form.pick(&["kind = 3 - kind % 2", "amount = amount + 1", "amount = job.amount + 1"]);
+                let assignment = author.form.pick(&[
+                    "kind = 3 - kind % 2",
+                    "amount = amount + 1",
+                    "amount = job.amount + 1",
+                ]);
                 body += &format!("\n    UPDATE {table} SET {assignment} WHERE id = job.id;");
             }
             let most = author.values.pick(&[1, 2, 100, 100]);
@@ -212,7 +230,8 @@ impl Author<'_> {
 
     fn savepoint(&mut self) -> Vec<String> {
         self.note("savepoint");
-        let frame = self.form.pick(&[Frame::Bare, Frame::Bare, Frame::Bare, Frame::Routine, Frame::SkipLocked]);
+        let frame =
+            self.form.pick(&[Frame::Bare, Frame::Bare, Frame::Bare, Frame::Routine, Frame::SkipLocked]);
         let mut texts = vec!["SAVEPOINT s".into(), self.lines(frame).remove(0).text];
         if self.form.percent(70) {
             if frame == Frame::Bare && self.form.percent(30) {
@@ -243,7 +262,8 @@ impl Author<'_> {
     }
 
     fn skip_locked(&mut self) -> String {
-        let (table, limit) = (self.table_but(COUNTERS), self.form.pick(&[" LIMIT 1", " LIMIT 1", " LIMIT 2", ""]));
+        let (table, limit) =
+            (self.table_but(COUNTERS), self.form.pick(&[" LIMIT 1", " LIMIT 1", " LIMIT 2", ""]));
         let source = self.source(table, true, limit);
         let way = self.form.between(0..=4);
         if way >= 2 {
@@ -252,7 +272,9 @@ impl Author<'_> {
         }
         match way {
             0 | 1 => source,
-            2 => format!("DELETE FROM {table} WHERE id IN (SELECT id FROM ({source}) s) RETURNING id, amount"),
+            2 => {
+                format!("DELETE FROM {table} WHERE id IN (SELECT id FROM ({source}) s) RETURNING id, amount")
+            }
             _ => format!(
                 "WITH s AS ({source}) UPDATE {table} u SET kind = 3 - kind % 2 FROM s WHERE u.id = s.id RETURNING u.id, u.amount"
             ),
@@ -268,17 +290,23 @@ impl Author<'_> {
         if table == ITEMS {
             self.involves_relatives(table);
         }
-        let (first, count) = (self.new_key(table) + self.values.pick(&[0, 100, 200]), self.form.pick(&[1, 2, 12]));
+        let (first, count) =
+            (self.new_key(table) + self.values.pick(&[0, 100, 200]), self.form.pick(&[1, 2, 12]));
         let rows = (first..first + count).map(|id| format!("{id}\t{}\t1\t{}\n", self.key(table), self.mark));
         let copy_data = Some(rows.collect());
-        Line { text: format!("COPY {table} (id, kind, amount, mark) FROM STDIN"), copy_data, ..Line::default() }
+        Line {
+            text: format!("COPY {table} (id, kind, amount, mark) FROM STDIN"),
+            copy_data,
+            ..Line::default()
+        }
     }
 
     /// A call of an immutable function, which in the plain reading is volatile and so is really called.
     fn function(&mut self) -> String {
         const TEXTS: [&str; 6] =
             ["word", "upper(word)", "'none'", "current_schema()::text", "to_regclass(word)::text", "NULL"];
-        const NUMBERS: [&str; 6] = ["length(word)", "word::int", "10 / (length(word) - 3)", "99999", "1.5", "0"];
+        const NUMBERS: [&str; 6] =
+            ["length(word)", "word::int", "10 / (length(word) - 3)", "99999", "1.5", "0"];
         self.note("immutable function");
         let result = self.form.pick(&["text", "text", "smallint", "smallint", "int", "numeric"]);
         let [first, second, third] = [(); 3].map(|()| match (result == "text") == self.form.percent(85) {
@@ -301,7 +329,9 @@ impl Author<'_> {
         self.traits.looks.push(table);
         match self.form.percent(30) {
             true => format!("SELECT {name}('{}')", self.label()),
-            false => format!("SELECT {name}(label::text) FROM {table} WHERE id = {}", self.values.between(1..=4)),
+            false => {
+                format!("SELECT {name}(label::text) FROM {table} WHERE id = {}", self.values.between(1..=4))
+            }
         }
     }
 
@@ -312,7 +342,8 @@ impl Author<'_> {
         self.traits.new_keys.push((JOBS, key));
         (self.traits.needs_block, self.traits.outruns_snapshot) = (true, true);
         let role = |name| format!("SET LOCAL session_replication_role = {name}");
-        let insert = format!("INSERT INTO {JOBS} (id, kind, amount, mark) VALUES ({key}, 77, 1, {})", self.mark);
+        let insert =
+            format!("INSERT INTO {JOBS} (id, kind, amount, mark) VALUES ({key}, 77, 1, {})", self.mark);
         vec![role("replica"), insert, role("origin")]
     }
 
@@ -333,7 +364,9 @@ impl Author<'_> {
             5 => {
                 self.note("prepare");
                 let name = format!("prepared_{}", self.mark);
-                return [format!("PREPARE {name} AS SELECT 1"), format!("DEALLOCATE {name}")].map(|it| either(&it, "")).into();
+                return [format!("PREPARE {name} AS SELECT 1"), format!("DEALLOCATE {name}")]
+                    .map(|it| either(&it, ""))
+                    .into();
             }
             _ => ("constraints", either("SET CONSTRAINTS ALL IMMEDIATE", "")),
         };

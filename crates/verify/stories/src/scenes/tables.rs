@@ -39,18 +39,25 @@ pub fn definitions(scene: &Scene, reading: Reading) -> Vec<String> {
     let mut all = Vec::from_iter(has_citext.then(|| "CREATE EXTENSION citext".to_owned()));
     let label = if *has_citext { "citext" } else { "text" };
     for table in TABLES {
-        let columns = format!("id int PRIMARY KEY, kind int, amount int, label {label}, code int, mark int, pad text");
+        let columns =
+            format!("id int PRIMARY KEY, kind int, amount int, label {label}, code int, mark int, pad text");
         if *partitioned == Some(table) && reading == Reading::Tested {
             all.push(format!("CREATE TABLE {table} ({columns}) PARTITION BY RANGE (id)"));
-            all.push(format!("CREATE TABLE {table}_low PARTITION OF {table} FOR VALUES FROM (MINVALUE) TO (3)"));
-            all.push(format!("CREATE TABLE {table}_high PARTITION OF {table} FOR VALUES FROM (3) TO (MAXVALUE)"));
+            all.push(format!(
+                "CREATE TABLE {table}_low PARTITION OF {table} FOR VALUES FROM (MINVALUE) TO (3)"
+            ));
+            all.push(format!(
+                "CREATE TABLE {table}_high PARTITION OF {table} FOR VALUES FROM (3) TO (MAXVALUE)"
+            ));
         } else {
             all.push(format!("CREATE TABLE {table} ({columns})"));
         }
     }
     all.push(format!("CREATE TABLE {ENTRIES} (id bigserial PRIMARY KEY, mark int)"));
     for table in TABLES.into_iter().chain([ENTRIES]).filter(|_| reading == Reading::Plain) {
-        all.push(format!("ALTER TABLE {table} ADD shelf int NOT NULL DEFAULT 0; CREATE INDEX ON {table} (shelf)"));
+        all.push(format!(
+            "ALTER TABLE {table} ADD shelf int NOT NULL DEFAULT 0; CREATE INDEX ON {table} (shelf)"
+        ));
     }
     let of_additions = additions.iter().flat_map(|it| &it.definitions);
     for text in of_additions.chain(scene.steps().flat_map(|it| &it.definitions)).map(|it| reading.of(it)) {
@@ -70,7 +77,8 @@ impl State {
     pub fn first(schema: &Schema) -> State {
         let mut rows = BTreeMap::new();
         for table in TABLES {
-            let ids = if table == COUNTERS { vec![1, 2, TRIGGERS_COUNTER] } else { (1..=schema.rows).collect() };
+            let ids =
+                if table == COUNTERS { vec![1, 2, TRIGGERS_COUNTER] } else { (1..=schema.rows).collect() };
             for id in ids {
                 let (kind, label) = (1 + (id - 1) % 3, LABELS[(id as usize - 1) % LABELS.len()]);
                 let (kind, amount) = (if table == ITEMS { 1 + (id - 1) % 2 } else { kind }, 2 + id % 4);
@@ -82,8 +90,14 @@ impl State {
 
     /// The query whose answer [`State::read`] takes.
     pub fn query(reading: Reading) -> String {
-        let of = |table| format!("SELECT '{table}', id, kind, amount, label::text, code, mark, length(pad) FROM {}", all_rows(table, reading));
-        let entries = format!("SELECT '{ENTRIES}', id, 0, 0, '', 0, mark, 0 FROM {}", all_rows(ENTRIES, reading));
+        let of = |table| {
+            format!(
+                "SELECT '{table}', id, kind, amount, label::text, code, mark, length(pad) FROM {}",
+                all_rows(table, reading)
+            )
+        };
+        let entries =
+            format!("SELECT '{ENTRIES}', id, 0, 0, '', 0, mark, 0 FROM {}", all_rows(ENTRIES, reading));
         format!("{} UNION ALL {entries}", TABLES.map(of).join(" UNION ALL "))
     }
 
@@ -158,7 +172,10 @@ impl State {
             format!("{} has {}, and not {}", key.0, show(row.as_ref()), show(expected.rows.get(key)))
         }));
         if self.entries != expected.entries {
-            lines.push(format!("the entries have the marks {:?}, and not {:?}", self.entries, expected.entries));
+            lines.push(format!(
+                "the entries have the marks {:?}, and not {:?}",
+                self.entries, expected.entries
+            ));
         }
         lines.join("\n")
     }

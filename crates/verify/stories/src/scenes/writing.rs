@@ -39,29 +39,37 @@ fn told(answer: Option<&Answer>) -> String {
 }
 
 pub fn story(seed: u64, scene: &Scene, performance: &Performance, complaint: &Complaint) -> String {
-    let mut text = format!("=== scene_{seed}\n-- It has {}, and these are the answers that it got.\n", complaint.kind);
+    let mut text =
+        format!("=== scene_{seed}\n-- It has {}, and these are the answers that it got.\n", complaint.kind);
     text.extend(complaint.details.lines().map(|line| format!("-- {line}\n")));
     text += &format!("-- It has: {}.\n", Vec::from_iter(ingredients(scene)).join(", "));
     let other_meaning = if scene.has_postgresql_read_committed { "rc-snapshot" } else { "rc-postgresql" };
     text += &format!("\\except {other_meaning}: the scene has the other meaning of READ COMMITTED\n");
     if let Some(sizes) = scene.tiny_sizes {
         let (changed, shared) = (sizes.changed_bytes, sizes.shared_table_bytes);
-        text += &format!("\\except large: bulk work begins at {changed} bytes of changes, and {shared} of a load\n");
+        text += &format!(
+            "\\except large: bulk work begins at {changed} bytes of changes, and {shared} of a load\n"
+        );
     }
     text.extend(performance.preparations.iter().map(|it| format!("{it};\n--> ok\n")));
     for (place, client) in scene.clients.iter().enumerate() {
         if performance.exchanges.iter().any(|it| it.client == place) {
-            let (name, user) = (name_of(place), if client.is_clerk { format!(" user={CLERK}") } else { String::new() });
+            let (name, user) =
+                (name_of(place), if client.is_clerk { format!(" user={CLERK}") } else { String::new() });
             let manner = if client.prepares { ", and prepares its statements" } else { "" };
-            text += &format!("-- {name} is at gateway {}{manner}.\n[{name}] \\connect{user}\n", client.gateway);
+            text +=
+                &format!("-- {name} is at gateway {}{manner}.\n[{name}] \\connect{user}\n", client.gateway);
             text.extend(settings(client).iter().map(|it| format!("[{name}] {it};\n--> SET\n")));
         }
     }
-    let mut events = Vec::from_iter(performance.exchanges.iter().flat_map(|it| [(it.span.start, it), (it.span.end, it)]));
+    let mut events =
+        Vec::from_iter(performance.exchanges.iter().flat_map(|it| [(it.span.start, it), (it.span.end, it)]));
     events.sort_by_key(|it| it.0);
     for (place, &(event, exchange)) in events.iter().enumerate() {
         let name = name_of(exchange.client);
-        let is_same = |other: Option<usize>| other.and_then(|it| events.get(it)).is_some_and(|it| std::ptr::eq(it.1, exchange));
+        let is_same = |other: Option<usize>| {
+            other.and_then(|it| events.get(it)).is_some_and(|it| std::ptr::eq(it.1, exchange))
+        };
         if event == exchange.span.start {
             let [start, end] = exchange.times.map(|it| it.as_secs_f64() * 1000.0);
             let manner = if exchange.is_pipeline { ", as a pipeline" } else { "" };
