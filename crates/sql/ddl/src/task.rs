@@ -6,9 +6,10 @@
 //! whose indexed or constrained values it changes, and with one whose primary key it changes, because
 //! that may carry the row from ahead of the scan to behind it.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
-use catalog::{Catalog, ForeignKey, Object, Oid, Table, Validity};
+use catalog::{Catalog, ForeignKey, Holder, Object, Oid, Routine, Table, Validity};
 use context::failure::{Failure, Outcome};
 use context::services::leases::{Part, Purpose};
 use context::stale::layout_to_fill;
@@ -16,7 +17,7 @@ use context::survey::Work;
 use context::{Context, ShownProgress, Side, pace};
 use executor::{
     Batches, Excluder, Execution, TableReader, Validation, checks_of_copies, complete_copy, complete_row,
-    copy_old_rows, duplicate_in_new_index, key_of_child, unique_violation, verify,
+    copy_old_rows, duplicate_in_new_index, key_of_child, require_parents_at, unique_violation, verify,
 };
 use futures_util::future::try_join_all;
 use parser::ast;
@@ -58,7 +59,7 @@ pub enum Task {
         constraint: Oid,
         /// If it fails, the constraint goes.
         is_new: bool,
-        /// For a key that is not valid and whose parent loses partitions: that table as it was. Old orphans do not count.
+        /// For a key whose parent loses partitions: that table as it was. Old orphans do not count.
         former_parent: Option<Rc<Layout>>,
     },
     NotNull {
@@ -116,6 +117,8 @@ pub struct Premise {
     storage: Oid,
     /// Of a foreign key. Between two spells of validation, a row may have moved unchecked.
     validity: Option<Validity>,
+    /// Of a check, a digest of the routines that it calls.
+    code: u64,
 }
 
 /// How far an online task has got.
@@ -236,10 +239,10 @@ impl Task {
             Task::Validate { constraint, ref former_parent, .. }
                 if let Some(key) = layout.table.foreign_keys.iter().find(|key| key.oid == constraint) =>
             {
-                let validation = match is_upheld {
-                    true => Validation::of_upheld(key),
-                    false => Validation::new(key, false).sparing_orphans_of(former_parent.clone()),
-                };
+                if is_upheld {
+                    return self.validate_upheld_key(context, transaction, &layout, key).await;
+                }
+                let validation = Validation::new(key, false).sparing_orphans_of(former_parent.clone());
                 validate_keys(context, transaction, &layout, vec![validation]).await
             }
             _ => {
@@ -250,6 +253,32 @@ impl Task {
                 Ok(())
             }
         }
+    }
+
+    /// Reads the rows as they are now, since a writer may have turned `key` off and left orphans after the snapshot.
+    async fn validate_upheld_key(
+        &self,
+        context: &Context,
+        transaction: &Transaction,
+        layout: &Layout,
+        key: &ForeignKey,
+    ) -> Outcome<()> {
+        let storages = |catalog: &Catalog| {
+            let members = catalog.get(key.parent).map(|_| catalog.family(key.parent)).unwrap_or_default();
+            Vec::from_iter(members.iter().map(|member| member.indexes[0].storage))
+        };
+        // It only keeps its snapshot readable. The rows are read with the transaction's own writes.
+        let present = context.services.database.begin_internal();
+        // The commit would fail too. But first, new children would seem to have no parents.
+        if storages(&*own_catalog(context, &present).await?) != storages(&context.catalog()) {
+            return Err(transaction::Error::SchemaChanged.into());
+        }
+        let reading = Reading::Earlier(present.snapshot().await?);
+        let mut reader = self.reader(layout, reading);
+        while let Some(rows) = reader.next(transaction, layout).await? {
+            require_parents_at(context, transaction, (&layout.table, key), &rows, reading).await?;
+        }
+        Ok(())
     }
 
     /// After the change has committed, a transaction for each batch. These need not require the rows
@@ -349,6 +378,7 @@ impl Task {
         let premise = self.premise(&catalog).ok_or_else(given_up)?;
         context.state.borrow_mut().catalog = catalog.clone();
         let layout = layout_of(context, self.table())?;
+        let premise = Premise { code: self.code(&layout, &catalog), ..premise };
         // Writers read and write the entries of a unique index on account of other rows than their own.
         let loaded_index = match *self {
             Task::Fill { index, .. } => {
@@ -429,7 +459,23 @@ impl Task {
             || table.checks.iter().any(|check| check.oid == oid)
             || table.successor.as_ref().is_some_and(|successor| successor.oid == oid)
             || validity.is_some_and(|validity| validity != Validity::NotValid);
-        is_upheld.then_some(Premise { storage: table.indexes[0].storage, validity })
+        is_upheld.then_some(Premise { storage: table.indexes[0].storage, validity, code: 0 })
+    }
+
+    /// See [`Premise::code`].
+    fn code(&self, layout: &Layout, catalog: &Catalog) -> u64 {
+        let mut digest = DefaultHasher::new();
+        let called = layout.routines.iter().filter(|it| Some(it.0) == self.part().map(Holder::Check));
+        for routine in called.filter_map(|it| catalog.routine(it.1)) {
+            Object::from(Routine { comment: None, ..Routine::clone(routine) }).to_row().hash(&mut digest);
+        }
+        digest.finish()
+    }
+
+    /// Whether a finished scan has computed its check with other routines than the session's catalog has.
+    pub(super) fn has_new_code(&self, context: &Context, then: Premise) -> types::Result<bool> {
+        let is_check = matches!(self, Task::Validate { .. });
+        Ok(is_check && self.code(&*layout_of(context, self.table())?, &context.catalog()) != then.code)
     }
 
     async fn batch(
@@ -689,12 +735,10 @@ pub async fn check_loaded_rows(
 ) -> Outcome<()> {
     let layout = layout_of(context, table)?;
     validate_exclusions(context, transaction, &layout, 0..layout.indexes.len(), true).await?;
-    let keys = layout
-        .table
-        .foreign_keys
-        .iter()
-        .map(|key| Validation::new(key, context.is_deferred(key)).locking(wait));
-    if keys.len() == 0 { Ok(()) } else { validate_keys(context, transaction, &layout, keys.collect()).await }
+    let keys =
+        layout.table.foreign_keys.iter().filter(|key| context.enforces(&layout.table, key, Side::Child));
+    let keys = Vec::from_iter(keys.map(|key| Validation::new(key, context.is_deferred(key)).locking(wait)));
+    if keys.is_empty() { Ok(()) } else { validate_keys(context, transaction, &layout, keys).await }
 }
 
 async fn validate_keys(
