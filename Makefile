@@ -2,7 +2,7 @@
 
 TARGET = $(or $(CARGO_TARGET_DIR),target)
 
-.PHONY: build dist package train demo test stories test-sql test-losses test-slow-bugs check-promises lint audit simulate mutants
+.PHONY: build dist package train demo test stories scenes test-sql test-losses test-slow-bugs check-promises lint audit simulate mutants
 
 build:
 	@scripts/install-packages build
@@ -32,6 +32,13 @@ test: lint
 stories:
 	$(if $(ON),tests/clients/python tests/stories/on $(ON)) \
 		cargo test --profile quick --locked --package stories --test corpus -- $(ONLY) $(WITH)
+
+# Fresh scenes of concurrent transactions, for SECONDS. Each failure is shrunk, and written as a story in target/failures.
+SECONDS = 600
+
+scenes:
+	cargo test --release --locked --package stories --test scenes -- --seed $$(date +%s)000 --count 100000000 \
+		--seconds $(SECONDS) --threads $$(nproc) --stories "$(abspath $(TARGET))/failures"
 
 # SQL's tests in Rust, built in the same way. TEST picks tests by name.
 test-sql:

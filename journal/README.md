@@ -40,6 +40,7 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 - [A gateway's packets](a-gateways-packets.md): every packet by peer, and three kinds that served nobody
 - [What a checker's move costs](what-a-checkers-move-costs.md): the locks had waited for a summary
 - [A bad day](a-bad-day.md): what each starved role costs, and steering that fills no gateway
+- [A generator of scenes](a-generator-of-scenes.md): random concurrent transactions, a judge that replays them, and a blind count of the bugs that it finds
 - [One corpus of stories](one-corpus-of-stories.md): SQL tests with several sessions, in six configurations, and how the reproductions became stories
 - [A head start](a-head-start.md): a call or a pipeline waits once before its append
 - [The pass](the-pass.md): a busy role's privileges cost no round trip, and a `REVOKE` waits for the holder instead

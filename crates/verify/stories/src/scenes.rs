@@ -49,7 +49,7 @@ struct Options {
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// How many scenes to run.
-    #[arg(long, default_value_t = 1000)]
+    #[arg(long, default_value_t = 120)]
     count: u64,
     /// Begin no scene after so many seconds.
     #[arg(long)]

@@ -85,12 +85,26 @@ impl History<'_> {
         self.ids.iter().filter(|(_, mark)| steps.iter().any(|it| it.mark == *mark)).map(|it| it.0)
     }
 
-    /// The keys of a table that other transactions may have had locked during `span`.
-    pub fn busy_keys(&self, place: usize, table: Table, span: Span) -> BTreeSet<i32> {
+    /// The steps of `other` that may have run beside this step of a transaction. Those that follow a lock for which
+    /// the two have taken turns cannot have.
+    fn steps_beside(&self, other: usize, place: usize, step: usize) -> &[Step] {
+        let ours = self.locks(place);
+        let is_shared = |theirs: &Lock| {
+            let is_exclusive = |lock: &Lock| lock.mode >= Mode::NoKeyUpdate;
+            is_exclusive(theirs) && ours.iter().any(|(at, it)| *at < step && it.row == theirs.row && is_exclusive(it))
+        };
+        let have_committed = self.records[other].is_committed && self.records[place].is_committed;
+        let turn = self.locks(other).into_iter().find(|it| have_committed && is_shared(it.1));
+        let steps = &self.transaction(other).steps;
+        &steps[..turn.map_or(steps.len(), |it| it.0 + 1)]
+    }
+
+    /// The keys of a table that other transactions may have had locked during `span`, at this step of a transaction.
+    pub fn busy_keys(&self, (place, step): (usize, usize), table: Table, span: Span) -> BTreeSet<i32> {
         let (scene, mut keys) = (self.scene, BTreeSet::new());
         let others =
             (0..self.records.len()).filter(|&it| it != place && self.records[it].span.overlaps(span));
-        for step in others.flat_map(|other| &self.transaction(other).steps) {
+        for step in others.flat_map(|other| self.steps_beside(other, place, step)) {
             let traits = &step.traits;
             // A transaction that copies a table, or changes it, locks all of it.
             let is_wide = |of: Table| of == table && scene.tiny_sizes.is_some();
@@ -110,7 +124,7 @@ impl History<'_> {
     pub fn claim(&self, place: usize, steps: Range<usize>, has_fatal_error: bool) -> Claim {
         let (record, mut claim) = (&self.records[place], Claim::default());
         claim.script.is_clerks = self.scene.clients[self.transaction(place).client].is_clerk;
-        for (step, told) in self.steps(place).take(steps.end).skip(steps.start) {
+        for (number, (step, told)) in self.steps(place).enumerate().take(steps.end).skip(steps.start) {
             let is_rescued = matches!(told.answers.last(), Some(Some(Ok(_))));
             if let Some(table) = step.traits.skips {
                 // Which rows a search had got before it failed is unknown.
@@ -119,7 +133,7 @@ impl History<'_> {
                 }
                 let chosen = told.lines().filter_map(|line| line.split(' ').next()?.parse().ok()).collect();
                 let busy =
-                    self.busy_keys(place, table, Span { start: record.span.start, end: told.span.end });
+                    self.busy_keys((place, number), table, Span { start: record.span.start, end: told.span.end });
                 for (setting, keys) in [(CHOSEN, chosen), (BUSY, busy)] {
                     let keys = Vec::from_iter(keys.iter().map(i32::to_string)).join(",");
                     claim.script.lines.push((format!("SET LOCAL {setting} = '{{{keys}}}'"), None));

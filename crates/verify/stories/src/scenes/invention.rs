@@ -170,6 +170,9 @@ pub fn invent(seed: u64) -> Scene {
         let first_mark = 1 + scene.steps().count() as i32;
         add_client_for(&mut scene, dice, (first_mark..first_mark + 12).map(look_at_locks).collect());
     }
+    if style.is_crowd() && dice.percent(50) {
+        add_onlookers(&mut scene, dice, &taste, &habits);
+    }
     schedule(&mut scene, dice, style);
     scene.transactions.sort_by_key(|it| it.steps[0].lines[0].at);
     scene
@@ -247,7 +250,7 @@ fn write_steps(author: &mut Author, habits: &Habits, style: Style, first_mark: i
         let line = |text| vec![Line { text, ..Line::default() }];
         let lines = match opening {
             Some((at, table)) if at == place => line(author.opening(table, style.is_crowd())),
-            _ if has_census && place == count - 1 => line(author.census()),
+            _ if has_census && place == count - 1 => line(author.census(habits.meeting_place)),
             _ => {
                 let frame = author.form.pick(&habits.frames);
                 author.lines(frame)
@@ -302,6 +305,23 @@ fn add_client_for(scene: &mut Scene, dice: &mut Dice, steps: Vec<Step>) {
         let delivery = if is_block { Delivery::Interactive } else { Delivery::Query };
         let transaction = wrap(dice, client, vec![step], false);
         scene.transactions.push(Transaction { delivery, is_block, ending: "COMMIT", ..transaction });
+    }
+}
+
+/// One client keeps changing rows that the crowd only reads, and another keeps reading all that is written.
+/// So the commits of the two must have one order for everybody.
+fn add_onlookers(scene: &mut Scene, dice: &mut Dice, taste: &Taste, habits: &Habits) {
+    for writes in [true, false] {
+        let client = scene.clients.len();
+        scene.clients.push(Client { gateway: 1, timeout: None, is_clerk: false, ..scene.clients[0] });
+        for _ in 0..12 {
+            let (mark, traits, definitions) = Default::default();
+            let mut author = Author { taste, form: dice.fork(), values: dice.fork(), mark, traits, definitions };
+            let text = if writes { author.touch(taste.tables[0]) } else { author.census(habits.meeting_place) };
+            let (mark, lines) = (1 + scene.steps().count() as i32, vec![Line { text, ..Line::default() }]);
+            let step = Step { mark, lines, traits: author.traits, ..Step::default() };
+            scene.transactions.push(Transaction { is_block: false, ..wrap(dice, client, vec![step], true) });
+        }
     }
 }
 

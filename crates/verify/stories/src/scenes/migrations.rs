@@ -104,8 +104,9 @@ impl Architect<'_> {
         if self.dice.percent(35) {
             add_constraint(Kind::Check, check("stocked", table, "amount >= 0", ""));
         }
-        if self.dice.percent(20) {
-            add_constraint(Kind::Unique, unique("one_code", table));
+        if self.dice.percent(30) {
+            let constraint = if self.dice.percent(60) { unique } else { exclusion };
+            add_constraint(Kind::Unique, constraint("one_code", table));
         }
         if self.dice.percent(if self.tables.contains(&ITEMS) { 60 } else { 10 }) {
             let actions =
@@ -206,6 +207,16 @@ impl Architect<'_> {
                 let removal = self.indexes.last().map(|name| format!("DROP INDEX{manner} {name}"));
                 ("new index", [create].into_iter().chain(removal.filter(|_| self.dice.percent(80))).collect())
             }
+            (Migration::Constraint, _) if self.dice.percent(25) => {
+                let name = format!("{EXTRA}{number}");
+                let function = |limit| format!("FUNCTION {name}(n int) RETURNS bool IMMUTABLE RETURN n < {limit}");
+                definitions.push(tested(&format!("CREATE {}", function(1000))));
+                let replace = format!("CREATE OR REPLACE {}", function(7));
+                let (name, add, breaches) = check(&name, table, &format!("{name}(amount)"), " NOT VALID");
+                let validate = format!("ALTER TABLE {table} VALIDATE CONSTRAINT {name}");
+                audit = Some(Audit::Constraint { name, breaches });
+                ("stricter check", vec![add, replace, validate])
+            }
             (Migration::Constraint, _) => {
                 let (name, validity) = (format!("{EXTRA}{number}"), self.dice.pick(&["", " NOT VALID"]));
                 let (name, add, breaches) = match self.dice.between(0..=2) {
@@ -245,7 +256,8 @@ impl Architect<'_> {
             traits: Traits {
                 parts: vec![part],
                 changes_schema: true,
-                needs_no_block: text.contains("CONCURRENTLY"),
+                // A function that is replaced after its check was validated may rightly reject old rows.
+                needs_no_block: text.contains("CONCURRENTLY") || part == "stricter check",
                 ..Traits::default()
             },
             lines: vec![Line { text: tested(&text), ..Line::default() }],
@@ -267,6 +279,11 @@ fn check(name: &str, table: Table, test: &str, rest: &str) -> Constraint {
 fn unique(name: &str, table: Table) -> Constraint {
     let add = format!("ALTER TABLE {table} ADD CONSTRAINT {name} UNIQUE (code)");
     (name.into(), add, format!("SELECT code + 0 FROM {table} GROUP BY 1 HAVING count(code) > 1"))
+}
+
+fn exclusion(name: &str, table: Table) -> Constraint {
+    let rule = "EXCLUDE USING gist (int4range(code, code + 1) WITH &&) WHERE (code IS NOT NULL)";
+    (name.into(), format!("ALTER TABLE {table} ADD CONSTRAINT {name} {rule}"), unique(name, table).2)
 }
 
 fn foreign_key(name: &str, child: Table, rest: &str) -> Constraint {

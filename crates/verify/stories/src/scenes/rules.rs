@@ -44,7 +44,7 @@ fn needless_error(history: &History, place: usize) -> Option<Complaint> {
         "55P03" if client.timeout.is_none() && !is_bulky => {
             let is_busy = |step: &Step| {
                 step.traits.waits_not_for.is_some_and(|(table, key)| {
-                    let busy = history.busy_keys(place, table, record.ending);
+                    let busy = history.busy_keys((place, 0), table, record.ending);
                     key.map_or(!busy.is_empty(), |key| busy.contains(&key))
                         || step.traits.parts.iter().filter(|it| **it == "nowait").count() > 1
                 })

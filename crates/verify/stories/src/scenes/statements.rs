@@ -2,6 +2,8 @@
 //!
 //! Invariant: run alone, a statement has one right answer, whatever the order in which it meets its rows.
 
+use std::collections::BTreeSet;
+
 use simulator::Dice;
 
 use super::scene::{ACCOUNTS, ADVISORY, COUNTERS, ENTRIES, ITEMS, JOBS, Lock, Mode, Table, Traits, either};
@@ -38,11 +40,12 @@ pub enum Test {
     Existence,
     Keys,
     All,
+    Draw,
 }
 
-pub const TESTS: [Test; 13] = {
+pub const TESTS: [Test; 14] = {
     use Test::*;
-    [Kind, Kind, Kind, Kind, Amount, Label, Volatile, Membership, Existence, Existence, Keys, All, All]
+    [Kind, Kind, Kind, Kind, Amount, Label, Volatile, Membership, Existence, Existence, Keys, All, All, Draw]
 };
 
 /// What one scene favours. Each leaves most parts out, so that the others meet often.
@@ -177,6 +180,11 @@ impl Author<'_> {
     fn test(&mut self, table: Table) -> String {
         match self.form.pick(&self.taste.tests) {
             Test::All => "true".into(),
+            Test::Draw => {
+                self.note("draw in a condition");
+                self.definitions.push("CREATE SEQUENCE tickets".into());
+                format!("t.kind = {} AND nextval('tickets') > 0", self.small())
+            }
             Test::Keys if self.form.percent(50) => format!("t.id >= {}", self.key(table)),
             Test::Keys => format!("t.id IN ({}, {})", self.key(table), self.key(table) + 1),
             Test::Kind => format!("t.kind = {}", self.small()),
@@ -222,12 +230,22 @@ impl Author<'_> {
         text
     }
 
+    /// Changes a row that few others write.
+    pub fn touch(&mut self, table: Table) -> String {
+        self.note("update");
+        self.traits.outruns_snapshot = true;
+        self.traits.looks.push(table);
+        let key = if table == COUNTERS { 2 } else { 3 };
+        self.holds(table, Some(key), Mode::NoKeyUpdate, "UPDATE 1");
+        format!("UPDATE {table} SET amount = (amount + 1) % 7 WHERE id = {key}")
+    }
+
     /// Reads the rows that others are likeliest to have written, and so shows which state its transaction has.
-    pub fn census(&mut self) -> String {
+    pub fn census(&mut self, further: Option<Table>) -> String {
         self.note("read");
         let ids =
             Vec::from_iter((1..=3).chain(self.taste.rows + 1..=self.taste.rows + 3).map(|it| it.to_string()));
-        let tables = std::collections::BTreeSet::from_iter(self.taste.tables.iter().copied());
+        let tables = BTreeSet::from_iter(self.taste.tables.iter().copied().chain(further));
         self.traits.looks.extend(&tables);
         let of =
             |table| format!("SELECT id, kind, amount, label FROM {table} WHERE id IN ({})", ids.join(", "));
@@ -390,7 +408,8 @@ impl Author<'_> {
                 self.traits.reach.push((table, None));
                 format!("code = {}", self.new_key(table))
             }
-            5 => format!("label = '{}'", self.label()),
+            5 if self.form.percent(60) => format!("label = '{}'", self.label()),
+            5 | 8 => format!("{} = NULL", self.form.pick(&["kind", "kind", "amount", "label"])),
             6 => format!("amount = (SELECT count(*) FROM {} o WHERE o.kind = t.id)", self.joined(table)),
             7 => format!("amount = (t.amount * 2 + {}) % 11", self.small()),
             _ => {

@@ -20,10 +20,10 @@ pub enum Frame {
     Unchecked,
 }
 
-pub const FRAMES: [Frame; 13] = {
+pub const FRAMES: [Frame; 14] = {
     use Frame::*;
     [
-        With, Routine, Routine, Loop, Loop, Savepoint, Savepoint, Cursor, SkipLocked, SkipLocked, Copy,
+        With, With, Routine, Routine, Loop, Loop, Savepoint, Savepoint, Cursor, SkipLocked, SkipLocked, Copy,
         Function, Aside,
     ]
 };
@@ -75,6 +75,9 @@ impl Author<'_> {
         let (table, mark) = (self.table(), self.mark.clone());
         let verb =
             self.form.pick(&[Verb::Delta, Verb::Delta, Verb::Update, Verb::Delete, Verb::Lock, Verb::Upsert]);
+        if self.form.percent(40) {
+            return self.after_a_draw(verb, table);
+        }
         let Piece { text, returns_rows } = self.statement_of(verb, table);
         let first = format!("WITH w AS ({text}{})", if returns_rows { "" } else { " RETURNING t.id" });
         let locks = std::mem::take(&mut self.traits.locks);
@@ -96,6 +99,21 @@ impl Author<'_> {
                 self.traits.locks.iter_mut().for_each(|it| it.proof = "INSERT 0 1".into());
                 format!("{first} INSERT INTO {ENTRIES} (mark) SELECT {mark} FROM w")
             }
+        }
+    }
+
+    /// The draw may come between the statement's reading a row and its writing it.
+    fn after_a_draw(&mut self, verb: Verb, table: Table) -> String {
+        self.note("draw");
+        let first = format!("WITH w AS (INSERT INTO {ENTRIES} (mark) VALUES ({}) RETURNING mark)", self.mark);
+        let text = self.statement_of(if verb == Verb::Upsert { Verb::Update } else { verb }, table).text;
+        let (head, test) = text.split_once(" WHERE ").expect("these verbs have a condition");
+        let is_plain = !head.contains('(') && !head.contains(" j ") && !head.ends_with(" j");
+        match head.split(' ').next() {
+            Some("UPDATE") if is_plain => format!("{first} {head} FROM w WHERE {test}"),
+            Some("DELETE") if is_plain => format!("{first} {head} USING w WHERE {test}"),
+            _ if is_plain => format!("{first} {head} WHERE EXISTS (SELECT FROM w) AND {test}"),
+            _ => format!("{first} {text}"),
         }
     }
 
@@ -127,6 +145,10 @@ impl Author<'_> {
             "CREATE FUNCTION {name}(step int) RETURNS SETOF text LANGUAGE plpgsql AS $$ \
              DECLARE r record; job record; n int; done int = 0; BEGIN{body}\nEND $$"
         ));
+        if self.traits.parts.contains(&"branch") && mark.ends_with(['0', '5']) {
+            self.traits.reach.clear();
+            self.traits.new_keys.clear();
+        }
         self.mark = mark;
         format!("SELECT * FROM {name}({})", self.mark)
     }
@@ -144,11 +166,15 @@ impl Author<'_> {
                     // Its output is kept even if it fails, and would depend on the order of its rows.
                     statement = statement.replace(" RETURN NEXT '#' || r::text;", "");
                     statement = format!(
-                        "\n    BEGIN{statement}{raise}\n    EXCEPTION WHEN check_violation OR unique_violation OR foreign_key_violation THEN \
-                         IF SQLERRM LIKE '%{EXTRA}%' OR SQLERRM LIKE '%_not_null%' THEN RAISE; END IF; RETURN NEXT '#caught'; END;"
+                        "\n    BEGIN{statement}{raise}\n    EXCEPTION WHEN check_violation OR unique_violation OR exclusion_violation OR foreign_key_violation THEN \
+                         IF SQLERRM LIKE '%{EXTRA}%' THEN RAISE; END IF; RETURN NEXT '#caught'; END;"
                     );
                 }
                 body += &statement;
+            }
+            if author.form.percent(25) {
+                author.note("branch");
+                body = format!("\n    IF step % 5 = 0 THEN PERFORM pg_sleep({}); RETURN; END IF;{body}", either("0.05", "0"));
             }
             let parts = &author.traits.parts;
             author.traits.draws_last = parts.iter().position(|it| *it == "draw") == Some(parts.len() - 1);
@@ -222,7 +248,7 @@ impl Author<'_> {
             }
             let most = author.values.pick(&[1, 2, 100, 100]);
             format!(
-                "\n  FOR job IN {source} LOOP{body}\n    RETURN NEXT job.id || ' | ' || job.amount; \
+                "\n  FOR job IN {source} LOOP{body}\n    RETURN NEXT concat(job.id, ' | ', job.amount); \
                  done = done + 1; EXIT WHEN done = {most};\n  END LOOP;"
             )
         })
