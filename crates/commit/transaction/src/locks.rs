@@ -116,6 +116,9 @@ impl Transaction {
         if originals.is_some() && self.locks_held() + keys.len() > MOST_LOCKS_OF_BULK_WORK {
             rarely(|| self.escalate(keys)).await?;
         }
+        if self.holds_old_rows() {
+            rarely(|| self.require_unchanged_since_fetch(keys)).await?;
+        }
         let both = (mode == LockMode::UpdateParent).then(|| parents::with_parent_locks(keys, &self.state()));
         let is_late = both.is_some() && wait == Wait::Forever && self.has_just_taken_rows_first(keys);
         let keys = both.as_deref().unwrap_or(keys);
@@ -287,7 +290,11 @@ impl Transaction {
                 let topology = self.database.assigned_topology().await?;
                 let next = if Some(rest[0]) == gate { &rest[..1] } else { rest };
                 let keys = by_partition(next, &topology).next().expect("some keys are left");
-                match self.request_lock_among(keys, statement, mode, wait).await? {
+                let waited = self.request_lock_among(keys, statement, mode, wait).await;
+                if let Err(Error::LockNotAvailable(_)) = waited {
+                    self.state().note_lock_is_refused();
+                }
+                match waited? {
                     Waited::Granted(_) => rest = &rest[keys.len()..],
                     Waited::Divided => {}
                     Waited::GaveWay(awaited) => return Ok(Some(awaited)),
