@@ -3,7 +3,7 @@
 //! Invariant: every piece is read at one snapshot, and memory does not grow with the number of orders.
 //!
 //! It is double-entry bookkeeping. A paid order is booked against its wallet and its seats, and each wallet and
-//! seat is booked back, all weighted by a random hash of the id. Sums need no order, so each table is scanned once,
+//! seat is booked back, all weighted by a random hash of the id. Sums need no order, so each table is scanned
 //! in pieces, with no join. If every id balances, every sum is zero. If one does not, its sum is zero only by a
 //! chance of less than one in a billion, drawn afresh for each audit.
 
@@ -20,7 +20,7 @@ use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::arguments::Part;
-use crate::load::OPENING_BALANCE;
+use crate::load::{OPENING_BALANCE, past_orders_loaded};
 use crate::meeting::Meeting;
 use crate::session::{CONNECT_LIMIT, Session};
 use crate::stock::{Event, count_accounts, read_events};
@@ -42,13 +42,21 @@ const WALLETS: Statement =
 const PAID_ORDERS: Statement = "SELECT order_id, account_id, event_id, quantity, total FROM orders \
     WHERE order_id BETWEEN $1 AND $2 AND status = 'paid'";
 const COUNT_BY_ID: Statement = "SELECT count(*) FROM orders WHERE order_id BETWEEN $1 AND $2";
-/// An index answers this, which spares a second pass over the whole orders.
+/// Their events have negative ids.
+const COUNT_PAST: Statement = "SELECT count(*) FROM orders WHERE order_id BETWEEN $1 AND $2 AND event_id < 0";
+/// An index answers this.
 const COUNT_BY_ACCOUNT: Statement = "SELECT count(*) FROM orders WHERE account_id BETWEEN $1 AND $2";
 const SEATS: Statement = "SELECT order_id, count(*) FROM seats WHERE event_id = $1 GROUP BY order_id";
 
 #[derive(Clone, Default, Debug, Serialize, Deserialize)]
 pub struct Findings {
+    /// The rows of the table.
     pub orders: u64,
+    /// The entries of its index by account.
+    pub indexed_orders: u64,
+    pub past_orders: u64,
+    /// How many the load has made.
+    pub past_orders_loaded: u64,
     pub seats: i64,
     pub seats_sold: i64,
     /// The first account of each group of a thousand in which a wallet disagrees with its orders.
@@ -59,7 +67,15 @@ pub struct Findings {
 
 impl Findings {
     pub fn is_clean(&self) -> bool {
-        self.faults().iter().all(|(_, ids)| ids.is_empty())
+        self.faults().iter().all(|(_, ids)| ids.is_empty()) && self.miscounts().next().is_none()
+    }
+
+    fn miscounts(&self) -> impl Iterator<Item = String> {
+        let Findings { orders, indexed_orders, past_orders, past_orders_loaded, .. } = *self;
+        let of_index = (indexed_orders != orders).then(|| format!("the index has {indexed_orders} orders"));
+        let of_past = (past_orders < past_orders_loaded)
+            .then(|| format!("only {past_orders} of {past_orders_loaded} past orders are there"));
+        of_index.into_iter().chain(of_past)
     }
 
     fn faults(&self) -> [(&str, &[i64]); 3] {
@@ -82,7 +98,7 @@ impl fmt::Display for Findings {
         for (fault, ids) in self.faults().into_iter().filter(|(_, ids)| !ids.is_empty()) {
             write!(formatter, "; {fault} {:?} ({} in all)", &ids[..ids.len().min(5)], ids.len())?;
         }
-        Ok(())
+        self.miscounts().try_for_each(|miscount| write!(formatter, "; {miscount}"))
     }
 }
 
@@ -130,7 +146,7 @@ impl Books {
                     books.money.book(group(account), weight(account), balance.wrapping_sub(OPENING_BALANCE));
                 };
                 connection.execute(WALLETS, &[*ids.start(), *ids.end(), OPENING_BALANCE], each).await?;
-                books.findings.orders = count(connection, COUNT_BY_ACCOUNT, ids).await? as u64;
+                books.findings.indexed_orders = count(connection, COUNT_BY_ACCOUNT, ids).await? as u64;
             }
             Piece::Orders(ids) => {
                 let each = |row: Row| {
@@ -139,6 +155,8 @@ impl Books {
                     books.seats.book(event, weight(order), quantity);
                 };
                 connection.execute(PAID_ORDERS, &[*ids.start(), *ids.end()], each).await?;
+                books.findings.orders = count(connection, COUNT_BY_ID, ids).await? as u64;
+                books.findings.past_orders = count(connection, COUNT_PAST, ids).await? as u64;
             }
             Piece::Seats(event) => {
                 let each = |row: Row| {
@@ -163,6 +181,9 @@ impl Books {
         self.money.absorb(other.money);
         self.seats.absorb(other.seats);
         self.findings.orders += other.findings.orders;
+        self.findings.indexed_orders += other.findings.indexed_orders;
+        self.findings.past_orders += other.findings.past_orders;
+        self.findings.past_orders_loaded = self.findings.past_orders_loaded.max(other.findings.past_orders_loaded);
         self.findings.seats += other.findings.seats;
         self.findings.seats_sold += other.findings.seats_sold;
         let events = other.findings.events_whose_inventory_disagrees_with_seats;
@@ -269,6 +290,7 @@ async fn read_share(
         .chain(events.iter().map(Piece::Seats));
 
     let (pieces, books) = (RefCell::new(share.of(pieces)), RefCell::new(Books::default()));
+    books.borrow_mut().findings.past_orders_loaded = past_orders_loaded(first).await?;
     let next = || pieces.borrow_mut().next();
     let work = async |connection: &mut Connection| {
         while let Some(piece) = next() {

@@ -18,6 +18,8 @@ const SCHEMA: &str = include_str!("../../../../benchmarks/onsale/schema.sql");
 const COVERING_INDEX: &str = "orders_of_account";
 /// The sequence from which all parts draw the history's batches. So a slow part takes fewer, and the rows arrive nearly in order.
 const NEXT_BATCH: &str = "bench_next_batch";
+/// Follows their number in the comment on the table, from which an audit learns it.
+const PAST_ORDERS: &str = " past orders were loaded";
 const COPY_ORDERS: &str = "COPY orders FROM STDIN";
 /// A history of this size goes in one `COPY`, whose rows Ledgerline sorts into files. A larger one is worth many gateways.
 const ONE_COPY_BYTES: Range<u64> = 256 << 20..32 << 30;
@@ -127,11 +129,21 @@ pub async fn load(load: &Load, meeting: &mut Meeting<'_>) -> Result<()> {
         return Ok(());
     }
     apply(&mut first, &format!("DROP SEQUENCE IF EXISTS {NEXT_BATCH}"), None).await?;
+    let comment = format!("COMMENT ON TABLE orders IS '{}{PAST_ORDERS}'", history.orders);
+    apply(&mut first, &comment, None).await?;
     apply(&mut first, "ANALYZE", None).await?;
 
     let seconds = began.elapsed().as_secs_f64();
     println!("Loaded {total} rows in {seconds:.1} s ({:.0} a second).", total as f64 / seconds);
     Ok(())
+}
+
+/// How many the last complete load has made. Zero if the tables were filled in another way.
+pub(crate) async fn past_orders_loaded(connection: &mut client::Connection) -> client::Result<u64> {
+    let mut count = None;
+    let read = |row: client::Row| count = row.text(0).and_then(|it| it.strip_suffix(PAST_ORDERS)?.parse().ok());
+    connection.query("SELECT obj_description('orders'::regclass, 'pg_class')", read).await?;
+    Ok(count.unwrap_or(0))
 }
 
 /// One part's connections, and its display of progress.

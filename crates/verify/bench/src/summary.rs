@@ -13,6 +13,8 @@ use crate::plan::Scenario;
 use crate::record::{Gateway, Pulse, Record, Second};
 
 const P99_MS_MAX: f64 = 100.0;
+/// A round may serve this much less than it offers, beyond what chance explains.
+const SHORTFALL_MAX: f64 = 0.02;
 const SLOWEST_SHOWN: usize = 3;
 /// With this many fans for each seat, the odds that nobody asks for some pair are below one in a million.
 const FANS_PER_SEAT_TO_SELL_OUT: u64 = 7;
@@ -56,6 +58,13 @@ pub struct Figures {
     decision_ms: Option<Latency>,
     /// Only an open loop that ran to the end of the stretch can pass.
     p99_within_100_ms: bool,
+    /// Steering can drop arrivals, and those that never came have no latency. So a round needs this too.
+    served_what_was_offered: bool,
+}
+
+/// Arrivals and their outcomes are random, so a count may be a few standard deviations short.
+fn is_enough(served: u64, offered: f64) -> bool {
+    served as f64 >= offered * (1.0 - SHORTFALL_MAX) - 5.0 * offered.sqrt()
 }
 
 impl Figures {
@@ -65,7 +74,12 @@ impl Figures {
         let offered = window.clone().map(|second| {
             record.plan.steps.iter().find(|step| step.seconds.contains(&second)).and_then(|step| step.rate())
         });
-        let offered_per_s = offered.sum::<Option<f64>>().map(|offered| per_second(offered.round() as u64));
+        let (offered, mix) = (offered.sum::<Option<f64>>(), record.plan.scenario.mix());
+        // A refusal is an answer too. A stadium that has sold out is asked for nothing more.
+        let served_what_was_offered = offered.filter(|_| record.plan.seats.is_none()).is_none_or(|offered| {
+            is_enough(sum.commits() + sum.refusals, offered * (mix.checkouts + mix.refunds)) && is_enough(sum.reads, offered * mix.reads)
+        });
+        let offered_per_s = offered.map(|offered| per_second(offered.round() as u64));
         let latencies = [&sum.commit_latency, &sum.refusal_latency, &sum.read_latency].map(Latency::of);
         let mut decisions = sum.commit_latency.clone();
         decisions.absorb(&sum.refusal_latency);
@@ -87,6 +101,7 @@ impl Figures {
             p99_within_100_ms: offered_per_s.is_some()
                 && record.stopped_at_ms.is_none_or(|stopped| stopped >= u64::from(window.end) * 1000)
                 && latencies.iter().flatten().all(|latency| latency.p99 <= P99_MS_MAX),
+            served_what_was_offered,
         }
     }
 
@@ -136,7 +151,7 @@ impl Round {
         Verdict {
             rate: self.record.plan.rate().unwrap_or(0.0),
             is_hold: !self.record.plan.is_trial,
-            passed: self.figures.p99_within_100_ms,
+            passed: self.figures.p99_within_100_ms && self.figures.served_what_was_offered,
             overwhelmed: self.record.stopped_at_ms.is_some(),
         }
     }
@@ -155,6 +170,7 @@ impl fmt::Display for Round {
         write!(formatter, "{refusal:>12.1}{read:>8.1} |{errors:>7}{failed:>7}")?;
         match self.verdict() {
             Verdict { overwhelmed: true, .. } => write!(formatter, "  cut short")?,
+            _ if !self.figures.served_what_was_offered => write!(formatter, "  served too little")?,
             Verdict { passed: false, .. } if offered_per_s.is_some() => write!(formatter, "  too slow")?,
             _ => {}
         }
@@ -347,6 +363,7 @@ impl Summary {
         let figures = &self.figures;
         let verdict = match (figures.offered_per_s, figures.p99_within_100_ms) {
             (None, _) => "in a closed loop",
+            (Some(_), true) if !figures.served_what_was_offered => "which is LESS than was offered",
             (Some(_), true) => "with every p99 within 100 ms",
             (Some(_), false) => "with a p99 ABOVE 100 ms",
         };
@@ -373,4 +390,17 @@ impl Summary {
         }
         Ok(())
     }
+}
+
+#[test]
+fn a_round_fails_if_it_serves_less_than_it_offers_however_quickly() {
+    let passes = |checkouts, reads| {
+        let plan = crate::plan::Plan::steady(Scenario::Cold, Some(100_000.0), 0, 1, true, 1);
+        let mut record = Record::new(plan, 0, 0, std::iter::empty());
+        *record.second(std::time::Duration::ZERO) = Second { checkouts, reads, ..Second::default() };
+        Round::of(vec![record]).verdict().passed
+    };
+    assert!(passes(99_000, 995_000));
+    assert!(!passes(90_000, 1_000_000));
+    assert!(!passes(100_000, 900_000));
 }

@@ -223,13 +223,13 @@ async fn answer_pipeline(
         session.bind("", name, &Vec::from_iter(values(statement)), &formats, Formats::default()).await?;
         output.describe(session.describe_portal("")?);
         let later = &statements[place + 1..];
-        if let Some((last, _)) = later.last() {
+        if !later.is_empty() {
             if session.begin_foreseeing() {
                 let mut later = later.iter();
                 later.all(|(name, it)| session.foresee((name, None), &Vec::from_iter(values(it)), &formats));
             }
             if session.is_between_transactions() {
-                session.note_whole_pipeline((last, None));
+                session.note_whole_pipeline(&Vec::from_iter(later.iter().map(|it| (it.0.as_str(), None))));
             }
         }
         session.execute("", 0, later.is_empty(), output).await?;

@@ -16,6 +16,7 @@ fn every_scenario_runs_and_no_seat_is_sold_twice() {
     // As if the load had been interrupted before its last batch.
     let last_batch = "SELECT order_id FROM orders ORDER BY order_id DESC LIMIT 7000";
     query(&cluster.urls[0], &format!("DELETE FROM orders WHERE order_id IN ({last_batch})"));
+    ledgerline("bench audit").args(&cluster.urls).fails_with("only 18000 of 25000 past orders");
     let resumed = ledgerline(&format!("{LOAD} --history 25000 --resume")).args(&cluster.urls).succeeds();
     assert!(resumed.contains("Loaded 7000 rows"), "{resumed}");
     assert!(ledgerline("bench audit").args(&cluster.urls).succeeds().contains("clean: 25000 orders"));
