@@ -5,7 +5,7 @@
 **The decision.** [Scenes](../docs/testing.md#scenes): random transactions made of parts, on the simulator, judged by replaying them one at a time on a plain second cluster.
 
 **The number.** The aim was that, on 0.5.0, it finds by itself two thirds of the causes in each half of 33 known wrong answers. **It missed that aim.**
-It found 9 of 15 causes in the half that its author had read, and 1 of 14 in the half that its author had not. That one is a cause which the two halves share. It also found two bugs that nobody knew.
+It found 9 of 15 causes in the half that its author had read, and 1 of 14 in the half that its author had not. That one is a cause which the two halves share. It also found a wrong index that was on no list.
 
 ## The blind count
 
@@ -66,10 +66,17 @@ So nine of the thirteen misses lacked a part. The lesson is that a list of parts
 There was one among the 185 failures. At PostgreSQL's READ COMMITTED, a cursor kept a row in its old place in `ORDER BY id` after a rival had changed that id, as PostgreSQL does. The judge now gives no verdict if a key has moved during a wait.
 Before the freeze there was one other kind: a query string that ends in `COMMIT AND CHAIN` was taken to be sent whole, and so to be owed a retry.
 
+### What was on no list
+
+- An index on a function whose body is `RETURN to_tsvector('words', …)` was not rebuilt when that configuration changed, even in one session. [Its page](bugs/an-index-missed-a-configuration-in-a-standard-body.md) has the rest.
+- Nine scenes ended in an endless wait. At PostgreSQL's READ COMMITTED, an index was being built or dropped `CONCURRENTLY` while a writer wanted the whole table, in order to copy it or to index it.
+  From reading the code, this is the known deadlock that `a_deadlock_between_an_index_build_and_a_writer_is_found` shows, but with no advisory lock. That has not been confirmed by a fix.
+
 ## Added after the count
 
 These parts came from reading the second half, so what they find of it proves nothing: a draw before a write in `WITH` and in a condition, nulls, exclusion constraints, a routine's branch, a check whose function becomes stricter,
 and a writer and a reader beside a crowd. The judge no longer excuses a skipped row whose holder had taken turns with the searcher at another row.
+That rule gave one false alarm, since a holder that is sent whole may have had the row in a try that failed. It now applies only to interactive holders.
 
 Still missing are `DISABLE TRIGGER`, settings of style, schemas and their privileges, a change of the meaning of READ COMMITTED, a replication slot, and a rule that a role's answers do not depend on rows that it cannot see.
 No older generator was removed: `fuzz-outcomes`, `schema-stress` and the integrity fuzzer use real processes, and `twins` has many more types.

@@ -36,6 +36,24 @@ SELECT id FROM orders WHERE seat_of(id) = 0;
 --> id:int4
 --> 1
 
+=== an_index_follows_a_configuration_that_a_standard_body_names
+-- Fixed (S2): a change of the configuration did not rebuild the index, if the function's body was not in quotes.
+\except postgres: it rebuilds no index for such a change
+CREATE TEXT SEARCH CONFIGURATION words (COPY = english);
+  CREATE FUNCTION words_of(title text) RETURNS text IMMUTABLE RETURN to_tsvector('words', title)::text;
+  CREATE TABLE shows (id int PRIMARY KEY, title text); CREATE INDEX ON shows (words_of(title));
+--> ok
+INSERT INTO shows VALUES (1, '7'), (2, 'singing');
+--> INSERT 0 2
+ALTER TEXT SEARCH CONFIGURATION words DROP MAPPING FOR uint;
+--> ALTER TEXT SEARCH CONFIGURATION
+SELECT id FROM shows WHERE (words_of(title) = '')::text = 'true';
+--> id:int4
+--> 1
+SELECT id FROM shows WHERE words_of(title) = '';
+--> id:int4
+--> 1
+
 === an_index_that_prints_values_serves_only_sessions_that_print_alike
 -- Fixed (S2): its entries were in the default style, and the sought value in the session's.
 SET intervalstyle = iso_8601; SET bytea_output = escape;

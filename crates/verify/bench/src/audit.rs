@@ -183,7 +183,8 @@ impl Books {
         self.findings.orders += other.findings.orders;
         self.findings.indexed_orders += other.findings.indexed_orders;
         self.findings.past_orders += other.findings.past_orders;
-        self.findings.past_orders_loaded = self.findings.past_orders_loaded.max(other.findings.past_orders_loaded);
+        self.findings.past_orders_loaded =
+            self.findings.past_orders_loaded.max(other.findings.past_orders_loaded);
         self.findings.seats += other.findings.seats;
         self.findings.seats_sold += other.findings.seats_sold;
         let events = other.findings.events_whose_inventory_disagrees_with_seats;

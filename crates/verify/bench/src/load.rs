@@ -141,7 +141,8 @@ pub async fn load(load: &Load, meeting: &mut Meeting<'_>) -> Result<()> {
 /// How many the last complete load has made. Zero if the tables were filled in another way.
 pub(crate) async fn past_orders_loaded(connection: &mut client::Connection) -> client::Result<u64> {
     let mut count = None;
-    let read = |row: client::Row| count = row.text(0).and_then(|it| it.strip_suffix(PAST_ORDERS)?.parse().ok());
+    let read =
+        |row: client::Row| count = row.text(0).and_then(|it| it.strip_suffix(PAST_ORDERS)?.parse().ok());
     connection.query("SELECT obj_description('orders'::regclass, 'pg_class')", read).await?;
     Ok(count.unwrap_or(0))
 }

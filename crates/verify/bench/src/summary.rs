@@ -77,7 +77,8 @@ impl Figures {
         let (offered, mix) = (offered.sum::<Option<f64>>(), record.plan.scenario.mix());
         // A refusal is an answer too. A stadium that has sold out is asked for nothing more.
         let served_what_was_offered = offered.filter(|_| record.plan.seats.is_none()).is_none_or(|offered| {
-            is_enough(sum.commits() + sum.refusals, offered * (mix.checkouts + mix.refunds)) && is_enough(sum.reads, offered * mix.reads)
+            is_enough(sum.commits() + sum.refusals, offered * (mix.checkouts + mix.refunds))
+                && is_enough(sum.reads, offered * mix.reads)
         });
         let offered_per_s = offered.map(|offered| per_second(offered.round() as u64));
         let latencies = [&sum.commit_latency, &sum.refusal_latency, &sum.read_latency].map(Latency::of);

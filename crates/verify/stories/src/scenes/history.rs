@@ -6,7 +6,7 @@ use std::ops::Range;
 use super::connection::Answer;
 use super::performance::{Record, Span, StepRecord};
 use super::reference::Script;
-use super::scene::{COUNTERS, EXTRA, Kind, Lock, Mode, Reading, Scene, Step, Table, Transaction};
+use super::scene::{COUNTERS, Delivery, EXTRA, Kind, Lock, Mode, Reading, Scene, Step, Table, Transaction};
 use super::steps::{BUSY, CHOSEN};
 use super::tables::{State, TRIGGERS_COUNTER};
 use crate::reply::Refusal;
@@ -91,10 +91,13 @@ impl History<'_> {
         let ours = self.locks(place);
         let is_shared = |theirs: &Lock| {
             let is_exclusive = |lock: &Lock| lock.mode >= Mode::NoKeyUpdate;
-            is_exclusive(theirs) && ours.iter().any(|(at, it)| *at < step && it.row == theirs.row && is_exclusive(it))
+            is_exclusive(theirs)
+                && ours.iter().any(|(at, it)| *at < step && it.row == theirs.row && is_exclusive(it))
         };
         let have_committed = self.records[other].is_committed && self.records[place].is_committed;
-        let turn = self.locks(other).into_iter().find(|it| have_committed && is_shared(it.1));
+        // One that was sent whole may have held rows in a try that lost its turn, and of which nobody has heard.
+        let had_one_try = self.transaction(other).delivery == Delivery::Interactive;
+        let turn = self.locks(other).into_iter().find(|it| have_committed && had_one_try && is_shared(it.1));
         let steps = &self.transaction(other).steps;
         &steps[..turn.map_or(steps.len(), |it| it.0 + 1)]
     }
@@ -132,8 +135,11 @@ impl History<'_> {
                     continue;
                 }
                 let chosen = told.lines().filter_map(|line| line.split(' ').next()?.parse().ok()).collect();
-                let busy =
-                    self.busy_keys((place, number), table, Span { start: record.span.start, end: told.span.end });
+                let busy = self.busy_keys(
+                    (place, number),
+                    table,
+                    Span { start: record.span.start, end: told.span.end },
+                );
                 for (setting, keys) in [(CHOSEN, chosen), (BUSY, busy)] {
                     let keys = Vec::from_iter(keys.iter().map(i32::to_string)).join(",");
                     claim.script.lines.push((format!("SET LOCAL {setting} = '{{{keys}}}'"), None));

@@ -316,8 +316,10 @@ fn add_onlookers(scene: &mut Scene, dice: &mut Dice, taste: &Taste, habits: &Hab
         scene.clients.push(Client { gateway: 1, timeout: None, is_clerk: false, ..scene.clients[0] });
         for _ in 0..12 {
             let (mark, traits, definitions) = Default::default();
-            let mut author = Author { taste, form: dice.fork(), values: dice.fork(), mark, traits, definitions };
-            let text = if writes { author.touch(taste.tables[0]) } else { author.census(habits.meeting_place) };
+            let mut author =
+                Author { taste, form: dice.fork(), values: dice.fork(), mark, traits, definitions };
+            let text =
+                if writes { author.touch(taste.tables[0]) } else { author.census(habits.meeting_place) };
             let (mark, lines) = (1 + scene.steps().count() as i32, vec![Line { text, ..Line::default() }]);
             let step = Step { mark, lines, traits: author.traits, ..Step::default() };
             scene.transactions.push(Transaction { is_block: false, ..wrap(dice, client, vec![step], true) });

@@ -217,9 +217,11 @@ impl Judge<'_> {
                     Vec::from_iter((first..=last).map(|seen| (self.states[seen].clone(), seen, false)));
                 if step.traits.outruns_snapshot && first < last {
                     // A row whose key has changed keeps its old place in an order, which no one state gives it.
-                    let mut rivals = self.order[first..last].iter().flat_map(|&it| &history.transaction(it).steps);
+                    let mut rivals =
+                        self.order[first..last].iter().flat_map(|&it| &history.transaction(it).steps);
                     self.has_doubt |= rivals.any(|it| it.has("new key"));
-                    let looks_twice =                         |table: &str| step.traits.looks.iter().filter(|it| **it == table).count() > 1;
+                    let looks_twice =
+                        |table: &str| step.traits.looks.iter().filter(|it| **it == table).count() > 1;
                     views.extend(
                         self.mixtures(first, last, &done, looks_twice)
                             .into_iter()

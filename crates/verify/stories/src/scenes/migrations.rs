@@ -209,7 +209,8 @@ impl Architect<'_> {
             }
             (Migration::Constraint, _) if self.dice.percent(25) => {
                 let name = format!("{EXTRA}{number}");
-                let function = |limit| format!("FUNCTION {name}(n int) RETURNS bool IMMUTABLE RETURN n < {limit}");
+                let function =
+                    |limit| format!("FUNCTION {name}(n int) RETURNS bool IMMUTABLE RETURN n < {limit}");
                 definitions.push(tested(&format!("CREATE {}", function(1000))));
                 let replace = format!("CREATE OR REPLACE {}", function(7));
                 let (name, add, breaches) = check(&name, table, &format!("{name}(amount)"), " NOT VALID");

@@ -42,7 +42,11 @@ impl Reference {
     pub fn for_scene<'a>(scene: &Scene, at_hand: &'a mut Option<Reference>) -> Result<&'a mut Reference> {
         let definitions = definitions(scene, Reading::Plain);
         let differs = |own: &Vec<String>| {
-            let is_spare = |text: &String| text.starts_with("CREATE FUNCTION") || text.starts_with("CREATE SEQUENCE") || text.contains(CLERK);
+            let is_spare = |text: &String| {
+                text.starts_with("CREATE FUNCTION")
+                    || text.starts_with("CREATE SEQUENCE")
+                    || text.contains(CLERK)
+            };
             definitions.iter().any(|it| !own.contains(it))
                 || own.iter().any(|it| !definitions.contains(it) && !is_spare(it))
         };
