@@ -81,6 +81,10 @@ That rule gave one false alarm, since a holder that is sent whole may have had t
 Still missing are `DISABLE TRIGGER`, settings of style, schemas and their privileges, a change of the meaning of READ COMMITTED, a replication slot, and a rule that a role's answers do not depend on rows that it cannot see.
 No older generator was removed: `fuzz-outcomes`, `schema-stress` and the integrity fuzzer use real processes, and `twins` has many more types.
 
+## On the fixed code
+
+About 2,850 scenes ran on the code with the first fixes of 0.5.1, with all these parts. Two failed, both by the open bug of a lock's holder at REPEATABLE READ, and one was the false alarm above. That is far short of the hour that is wanted.
+
 ## The judge
 
 | option | why, or why not |

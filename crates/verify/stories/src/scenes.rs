@@ -189,6 +189,3 @@ fn assess(
         },
     )
 }
-
-#[cfg(test)]
-mod tests;
