@@ -6,6 +6,7 @@ use crate::link::{Event, Network};
 use crate::listener::{listen, register};
 use crate::mailbox::Mailbox;
 use crate::ring::{Bell, RingStream, Urgency};
+use crate::stand_in::StandIn;
 use crate::tasks::wake_after_sockets;
 use crate::transport::Stream;
 use crate::{Access, Call, Route, SwitchAddress, lateness, machine, metrics};
@@ -33,8 +34,6 @@ const PARTING_ROUND_TRIPS: u32 = 4;
 const STALL_TIME: Duration = timing::JITTER;
 /// How long it then listens first. The whole machine may have stalled, its switch too.
 const RECOVERY_TIME: Duration = Duration::from_millis(2);
-/// The thread's processor time takes a system call to read, so that is not done in every turn.
-const ACCOUNTING_INTERVAL: Duration = timing::JITTER;
 
 /// A node's place on the network.
 pub struct Endpoint {
@@ -51,6 +50,7 @@ pub struct Endpoint {
     outgoing_metrics: Option<SharedMetrics>,
     /// Where such a visitor leaves them for this node.
     incoming_metrics: SharedMetrics,
+    stand_in: Option<Arc<StandIn>>,
 }
 
 type SharedMetrics = Arc<Mutex<Vec<(String, u64)>>>;
@@ -67,6 +67,7 @@ impl Endpoint {
             started: Arc::default(),
             outgoing_metrics: None,
             incoming_metrics: Arc::default(),
+            stand_in: None,
         }
     }
 
@@ -100,6 +101,11 @@ impl Endpoint {
     /// and costs a packet of its own. So it is for the few peers whose every message is waited for.
     pub fn dialling_directly(self, direct_roles: &'static [Role]) -> Endpoint {
         Endpoint { direct_roles, ..self }
+    }
+
+    /// Has another thread send [`Admin::Busy`] to the nodes of this role, for as long as a long turn keeps this node silent.
+    pub fn with_stand_in_for(self, audience: Role) -> io::Result<Endpoint> {
+        Ok(Endpoint { stand_in: Some(StandIn::new(self.me, audience, self.access.clone())?), ..self })
     }
 
     pub fn id(&self) -> NodeId {
@@ -143,11 +149,12 @@ async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fa
         started: *endpoint.started.get_or_init(Instant::now),
         due: Time::NEVER,
         recovered: Time::ZERO,
-        next_accounting: Time::ZERO,
+        stand_in: endpoint.stand_in,
         stop_by: None,
     };
+    driver.stand_in.iter().for_each(|it| it.begin(driver.started, driver.node.topology()));
     poll_fn(|task| {
-        driver.poll(task, &mut alarm)?;
+        crate::turn("node", || driver.poll(task, &mut alarm))?;
         Poll::Pending
     })
     .await
@@ -170,7 +177,7 @@ struct Driver<N> {
     /// When the node wants its next turn.
     due: Time,
     recovered: Time,
-    next_accounting: Time,
+    stand_in: Option<Arc<StandIn>>,
     /// Set once an operator has asked for the process to end.
     stop_by: Option<Time>,
 }
@@ -184,11 +191,7 @@ impl<N: Node> Driver<N> {
         self.network.tasks.run_ready(task);
         self.context.now = Time::ZERO + self.started.elapsed();
         crate::stalls::note(self.context.now - self.due);
-        if self.context.now >= self.next_accounting {
-            self.next_accounting = self.context.now + ACCOUNTING_INTERVAL;
-            let used = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-            self.context.processor_time = used.try_into().unwrap_or_default();
-        }
+        self.context.processor_time = crate::turns::recent_processor_time();
         // After a stall, what arrived during it is read before any peer is judged silent.
         if self.context.now - std::mem::replace(&mut self.due, Time::NEVER) > STALL_TIME {
             self.recovered = self.context.now + RECOVERY_TIME;
@@ -211,6 +214,7 @@ impl<N: Node> Driver<N> {
         }
         self.context.last_turn = Time::ZERO + self.started.elapsed() - self.context.now;
         self.due = wanted.max(self.context.now);
+        self.stand_in.iter().for_each(|it| it.expect_turn(self.due));
         if wanted <= self.context.now {
             wake_after_sockets(task);
             return Ok(());
@@ -275,9 +279,11 @@ impl<N: Node> Driver<N> {
             *metrics.lock().expect("a panic ends the process") = node.report().metrics;
         }
         let topology = node.topology();
-        if network.topology.replace(topology.clone()).version != topology.version && !context.me.is_visitor()
-        {
-            lateness::follow(&topology, context.me);
+        if network.topology.replace(topology.clone()).version != topology.version {
+            self.stand_in.iter().for_each(|it| it.follow(topology.clone()));
+            if !context.me.is_visitor() {
+                lateness::follow(&topology, context.me);
+            }
         }
         metrics::count_turn(context.outbox.len());
         for (to, message) in context.outbox.drain(..) {

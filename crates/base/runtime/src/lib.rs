@@ -34,10 +34,12 @@ mod ring;
 mod security;
 pub mod silence;
 mod stalls;
+mod stand_in;
 mod steal;
 mod switch;
 mod tasks;
 mod transport;
+mod turns;
 mod vanished;
 
 pub use access::{Access, Loopback, Route, direct_peers};
@@ -53,12 +55,13 @@ pub use pledge::keep_pledges;
 pub use protocols::NoCommonProtocol;
 pub use security::{Certificates, Pem, Revocations, Security, Tls, certified_name};
 pub use switch::{Switch, SwitchAddress};
+pub use turns::{log_long_turns, spawn, turn};
 pub use vanished::{hang_up_if_vanished, is_all_received};
 
 use protocol::timing;
 use std::time::Instant;
 
-/// Runs `future` on this thread, with everything that it starts by `tokio::task::spawn_local`.
+/// Runs `future` on this thread, with everything that it starts by [`spawn`].
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     tokio::runtime::Builder::new_current_thread()
         .enable_all()

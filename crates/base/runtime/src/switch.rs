@@ -139,7 +139,7 @@ impl Switch {
         let (running, mut alarm) = (Running(board), Alarm::new()?);
         let Running(board) = &running;
         // A turn reads all that has arrived before it writes anything, so that each packet and each wake-up serves for all of it.
-        poll_fn(|context| {
+        let mut turn = |context: &mut std::task::Context| {
             board.tasks.hold_wake_ups();
             board.state.borrow().look_at_deferred();
             board.tasks.run_ready(context);
@@ -150,8 +150,8 @@ impl Switch {
                 Poll::Pending
             });
             std::pin::pin!(tokio::task::unconstrained(end_turn)).poll(context)
-        })
-        .await
+        };
+        poll_fn(|context| crate::turn("switch", || turn(context))).await
     }
 }
 

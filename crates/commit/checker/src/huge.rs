@@ -1,15 +1,17 @@
 //! Attempts so large that judging them, and later applying them, silences a checker for seconds.
 //!
 //! The sequencer would give the partition away, which voids the attempt, and so again for every retry.
-//! So such an attempt waits at least one turn, in which the checker asks for grace.
+//! So such an attempt waits at least one turn, in which the checker asks for grace. That excuses only a checker whose
+//! process shows signs of life. In a long turn, another thread gives those for it.
 //!
 //! Most of the work is to find its keys' slots. That changes nothing, so it is spread over many turns, and other
 //! attempts are judged in between. When the attempt commits, the same slots serve again.
 
 use crate::intents::{Intent, Intents};
 use crate::keys::{Keys, Slot};
-use protocol::AttemptId;
+use protocol::message::admin::Admin;
 use protocol::message::check::{Access, Check};
+use protocol::{AttemptId, ClusterVersion, Context, Time, Topology, timing};
 use std::collections::VecDeque;
 use std::iter::Peekable;
 use std::rc::Rc;
@@ -24,6 +26,7 @@ pub struct Huge {
     graces: Vec<(AttemptId, Duration)>,
     /// In order of arrival.
     waiting: VecDeque<Waiting>,
+    next_sign_of_life: Time,
 }
 
 pub type Slots = Vec<(Rc<Slot>, Access)>;
@@ -77,6 +80,19 @@ impl Huge {
         let Waiting { mut check, slots, .. } = self.waiting.pop_front()?;
         check.read_write_set.keys = Vec::new();
         Some((check, slots))
+    }
+
+    /// Its reports go through the routers, which a huge commit holds up too. So while it needs `grace`, it also tells the
+    /// sequencer directly that it is alive. Returns when to call again.
+    pub fn show_life(&mut self, grace: Duration, topology: &Topology, context: &mut Context) -> Time {
+        if grace.is_zero() || topology.cluster_version < ClusterVersion::V11 {
+            return Time::NEVER;
+        }
+        if context.now >= self.next_sign_of_life {
+            self.next_sign_of_life = context.now + timing::HEARTBEAT;
+            topology.sequencer.iter().for_each(|replica| context.send(*replica, Admin::Busy(context.me)));
+        }
+        self.next_sign_of_life
     }
 
     pub fn waiting(&self) -> usize {

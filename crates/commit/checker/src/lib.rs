@@ -441,8 +441,10 @@ impl Checker {
         }
         let for_locks =
             self.incoming.grace(context.now).max(huge::GRACE_PER_KEY * self.lock_table.entries_in_bulk);
-        self.subscriber.ask_for_grace(self.huge.grace(&self.intents) + for_locks);
-        if self.huge.waiting() > 0 { context.now } else { Time::NEVER }
+        let grace = self.huge.grace(&self.intents) + for_locks;
+        self.subscriber.ask_for_grace(grace);
+        let next_sign = self.huge.show_life(grace, self.subscriber.topology(), context);
+        if self.huge.waiting() > 0 { context.now } else { next_sign }
     }
 
     fn refresh(
@@ -665,6 +667,7 @@ impl Node for Checker {
             }
             Message::Partitioning(message) => return self.hear_placement(from, message, context),
             Message::Admin(Admin::Stop) => return self.leave_at = context.now,
+            Message::Admin(Admin::Busy(gateway)) => return self.lock_table.renew_all_of(gateway, context.now),
             // It is calling the roll.
             Message::FromSequencer(FromSequencer::Leader { .. }) => {
                 return context.send(from, ToSequencer::Seen([self.subscriber.seen().cut(); 2]));

@@ -14,7 +14,7 @@ use crate::full_links::FullLinks;
 use crate::heirs::{Heirs, Standby};
 use crate::paths::{Paths, blame_time};
 use protocol::message::cut::Cut;
-use protocol::{Context, Epoch, NodeId, PartitionOwner, RangeMap, Role, Succession, Time, Topology, timing};
+use protocol::{ClusterVersion, Context, Epoch, NodeId, PartitionOwner, RangeMap, Role, Succession, Time, Topology, timing};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -25,6 +25,14 @@ const HAND_OVER_TIME: Duration =
 /// While checkers are behind with their work, a silent one is probably only busy, and its successor would meet the same crowd
 /// and all the retries. So each has this much longer, and a dead one is replaced that much later, but still within a second.
 const PATIENCE_IN_A_CROWD: Duration = timing::FAILURE_TIMEOUT.saturating_mul(2);
+
+/// Before version 11, a checker in a long turn gives no sign of life.
+fn longest_silence(topology: &Topology, config: &Config) -> Duration {
+    match topology.cluster_version >= ClusterVersion::V11 {
+        true => config.checker_timeout + PATIENCE_IN_A_CROWD,
+        false => Duration::MAX,
+    }
+}
 
 struct Checker {
     incarnation: u64,
@@ -37,6 +45,8 @@ struct Checker {
     kept_up_at: Time,
     /// How much later than that it loses its partitions, at its own request.
     grace: Duration,
+    /// When its process last showed that it is neither dead nor frozen.
+    alive_at: Time,
     /// The same for [`PATIENCE_IN_A_CROWD`].
     patience: Duration,
     /// From when it may take partitions off others who are doing well.
@@ -64,6 +74,8 @@ pub struct PartitionAssignment {
     is_crowded_until: Time,
     /// For each checker, the last of its processes that has said that it is about to stop.
     leaving: BTreeMap<NodeId, u64>,
+    /// Grace ends this long after a checker's last sign of life.
+    longest_silence: Duration,
 }
 
 impl PartitionAssignment {
@@ -93,6 +105,7 @@ impl PartitionAssignment {
             // It has to hear of the election before it can report.
             healthy_until: Time::ZERO + benefit(owner.node) + topology.distance.saturating_mul(2),
             kept_up_at: Time::ZERO,
+            alive_at: Time::ZERO,
             grace: Duration::ZERO,
             patience: Duration::ZERO,
             trusted_at: Time::ZERO,
@@ -114,6 +127,7 @@ impl PartitionAssignment {
             heirs: Heirs::default(),
             is_crowded_until: Time::ZERO,
             leaving: BTreeMap::new(),
+            longest_silence: longest_silence(topology, config),
         }
     }
 
@@ -136,6 +150,7 @@ impl PartitionAssignment {
             arriving_bytes: 0,
             healthy_until,
             kept_up_at: now,
+            alive_at: now,
             grace: Duration::ZERO,
             patience: Duration::ZERO,
             trusted_at,
@@ -164,6 +179,17 @@ impl PartitionAssignment {
         }
         checker.epoch = epoch;
         checker.arriving_bytes = arriving_bytes;
+        checker.alive_at = now;
+    }
+
+    pub fn note_busy(&mut self, node: NodeId, now: Time) {
+        self.checkers.entry(node).and_modify(|checker| checker.alive_at = now);
+    }
+
+    /// Until when a checker counts as alive, with the grace that it has asked for.
+    fn excused_until(&self, checker: &Checker) -> Time {
+        let Checker { healthy_until, grace, alive_at, .. } = *checker;
+        (alive_at + self.longest_silence).clamp(healthy_until, healthy_until + grace)
     }
 
     pub fn note_leaving(&mut self, PartitionOwner { node, incarnation }: PartitionOwner) {
@@ -185,6 +211,7 @@ impl PartitionAssignment {
 
     /// Pings the checkers that seem well. One that has asked for grace is expected to be late.
     pub fn review_paths(&mut self, topology: &Topology, config: &Config, now: Time, context: &mut Context) {
+        self.longest_silence = longest_silence(topology, config);
         if self.checkers.keys().any(|node| self.paths.is_behind(*node, now)) {
             self.is_crowded_until = now + timing::STEP_TIMEOUT;
         }
@@ -230,8 +257,8 @@ impl PartitionAssignment {
 
     fn is_fit(&self, node: NodeId, topology: &Topology, now: Time) -> bool {
         let is_wanted = topology.nodes.get(&node).is_some_and(|it| it.role == Role::Checker && !it.draining);
-        is_wanted
-            && self.checkers.get(&node).is_some_and(|it| now <= it.healthy_until + it.grace.max(it.patience))
+        let is_in_time = |it: &Checker| now <= self.excused_until(it).max(it.healthy_until + it.patience);
+        is_wanted && self.checkers.get(&node).is_some_and(is_in_time)
     }
 
     fn stays(&self, node: NodeId) -> bool {
@@ -331,7 +358,7 @@ impl PartitionAssignment {
 
     fn is_alive(&self, owner: PartitionOwner, now: Time) -> bool {
         let checker = self.checkers.get(&owner.node).filter(|it| it.incarnation == owner.incarnation);
-        checker.is_some_and(|checker| now <= checker.healthy_until + checker.grace)
+        checker.is_some_and(|checker| now <= self.excused_until(checker))
     }
 
     fn imbalance(
@@ -436,6 +463,32 @@ mod tests {
             })
         };
         assert_eq!([false, true].map(millis_kept), [Some(251), Some(751)]);
+    }
+
+    #[test]
+    fn grace_excuses_only_a_checker_that_shows_signs_of_life() {
+        let millis_kept = |cluster_version, busy_millis| {
+            let (mut topology, config) = (Topology { cluster_version, ..Topology::empty(1) }, Config::default());
+            let [owner, standby] = ["a", "b"].map(|it| PartitionOwner {
+                node: topology.add_node(NodeSpec::new(Role::Checker, "", it)),
+                incarnation: 1,
+            });
+            topology.checkers = RangeMap::even(vec![Some(owner)]);
+            let mut assignment = PartitionAssignment::new(&topology, FIRST_EPOCH, None, &config);
+            assignment.hear(owner, Some(FIRST_EPOCH), 0, Epoch(0), &config, Time::ZERO);
+            assignment.allow(owner.node, Duration::from_secs(8));
+            (0..10_000).find(|millis| {
+                let now = Time::ZERO + Duration::from_millis(*millis);
+                assignment.hear(standby, Some(FIRST_EPOCH), 0, Epoch(0), &config, now);
+                if *millis <= busy_millis {
+                    assignment.note_busy(owner.node, now);
+                }
+                assignment.review(&topology, now).is_some()
+            })
+        };
+        let kept = [0, 3_000, 10_000].map(|busy_millis| millis_kept(ClusterVersion::V11, busy_millis));
+        assert_eq!(kept, [Some(751), Some(3_751), Some(8_251)]);
+        assert_eq!(millis_kept(ClusterVersion::V10, 0), Some(8_251));
     }
 
     #[test]

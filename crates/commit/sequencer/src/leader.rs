@@ -249,6 +249,11 @@ impl Leader {
         self.assignment.note_leaving(PartitionOwner { node, incarnation });
     }
 
+    pub fn hear_busy(&mut self, node: NodeId, real: Time) {
+        self.clock.advance(real);
+        self.assignment.note_busy(node, self.clock.now);
+    }
+
     pub fn hear_pong(&mut self, from: NodeId, is_behind: bool) {
         self.assignment.paths.hear_pong(from, is_behind, self.clock.now);
     }

@@ -389,6 +389,9 @@ impl Node for Sequencer {
         let Some((from, message)) = self.detours.receive(from, message, context) else { return };
         match message {
             Message::Admin(Admin::Stop) => self.group.hand_over(),
+            Message::Admin(Admin::Busy(node)) => {
+                self.leader.iter_mut().for_each(|leader| leader.hear_busy(node, context.now))
+            }
             Message::Admin(Admin::HandOver(heir)) => self.group.hand_over_to(heir),
             Message::Admin(Admin::StopWaitingForPeers) => self.group.stop_waiting_for_peers(),
             Message::Admin(Admin::StopWaitingFor(nodes)) => {

@@ -61,6 +61,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     let data = directory.take_node(spec.role, me, seed.cluster)?;
     let pledging = directory.clone();
     runtime::keep_pledges(move |is_wanted| pledging.ask_for_pledge(is_wanted));
+    runtime::log_long_turns();
     let share = Share::of(&seed, &site);
     let endpoint = Endpoint::member(me, listener, access).dialling_directly(runtime::direct_peers(spec.role));
     Ok(match spec.role {
@@ -121,7 +122,10 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 pack_file: storage::rocks::pack_file,
             })
         }
-        Role::Checker => drive(checker::Checker::new(seed, rand::random(), Default::default()), endpoint),
+        Role::Checker => drive(
+            checker::Checker::new(seed, rand::random(), Default::default()),
+            endpoint.with_stand_in_for(Role::Sequencer)?,
+        ),
         Role::Journal => {
             let disk = open_log(&data)?;
             drive(journal::Journal::open(me, seed, disk, Default::default())?, endpoint)

@@ -33,6 +33,7 @@ pub fn run(Arguments { supervisor, directory }: Arguments) -> Result<()> {
         Switch::new(cluster, address.clone(), listener, access.clone(), site.tuning.packets)
     });
     let switch = switch.context("the switch cannot start")?;
+    runtime::log_long_turns();
     let Err(error) = runtime::block_on(async {
         site.pins().then(|| tokio::task::spawn_local(runtime::keep_to_core(0)));
         switch.run().await

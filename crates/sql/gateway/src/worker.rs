@@ -148,6 +148,7 @@ impl Crew {
             let (crew, failed, span) = (crew.clone(), failed.clone(), tracing::Span::current());
             let (seed, transactions) = (config.seed.clone(), config.transactions.clone());
             let endpoint = config.endpoint.sibling().dialling_directly(&[Role::Sequencer]);
+            let endpoint = endpoint.with_stand_in_for(Role::Checker)?;
             let thread =
                 std::thread::Builder::new().name(format!("worker {index}")).stack_size(session::STACK_BYTES);
             let core = config.first_core.map(|first| first + index);
@@ -304,12 +305,12 @@ impl Worker {
         endpoint: Endpoint,
         serve: Serve,
     ) -> Fatal {
-        let clients = tokio::task::spawn_local(self.clone().serve_clients(inbox, serve));
-        tokio::task::spawn_local(self.clone().every(PUBLISH_EVERY, Worker::publish));
-        tokio::task::spawn_local(self.clone().every(SWEEP_EVERY, Worker::sweep));
-        tokio::task::spawn_local(self.clone().every(watch::LOOK_EVERY, Worker::look_at_sessions));
-        tokio::task::spawn_local(self.clone().find_holders());
-        tokio::task::spawn_local(self.engine.clone().tidy());
+        let clients = runtime::spawn("sessions", self.clone().serve_clients(inbox, serve));
+        runtime::spawn("report", self.clone().every(PUBLISH_EVERY, Worker::publish));
+        runtime::spawn("sweep for hang-ups", self.clone().every(SWEEP_EVERY, Worker::sweep));
+        runtime::spawn("look at sessions", self.clone().every(watch::LOOK_EVERY, Worker::look_at_sessions));
+        runtime::spawn("search for holders", self.clone().find_holders());
+        runtime::spawn("tidying", self.engine.clone().tidy());
         let requests = self.crew.snapshot_requests.clone();
         let node =
             ProxyBypass::new(self.database.clone(), self.crew.gateway, requests, router::Config::default());
@@ -334,7 +335,7 @@ impl Worker {
                     Command::Serve(arrival) => lobby.enter(arrival),
                     // Whoever asked may have given up.
                     Command::Answer(_, asker) if asker.is_closed() => {}
-                    Command::Answer(question, asker) => _ = asker.send(self.answer(&question)),
+                    Command::Answer(question, asker) => _ = asker.send(runtime::turn("question", || self.answer(&question))),
                     Command::Shed(balancer, count) => self.shed(balancer, count),
                 }
             }

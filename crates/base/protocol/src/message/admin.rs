@@ -65,6 +65,8 @@ pub enum Admin {
     /// It is sent only on a connection whose process has reported that it knows version 10.
     Pledge(bool),
     Pledged(bool),
+    /// That node is alive, though a long turn may keep it from saying so in its usual way. From version 11 on.
+    Busy(NodeId),
 }
 
 /// How often a journal that is short of room repeats [`Admin::Flush`].

@@ -10,7 +10,7 @@ use crate::history::History;
 use crate::intents::Intents;
 use crate::keys::{Keys, Slot};
 use protocol::message::check::{FromChecker, LockLeaseId, LockQueue, Reply};
-use protocol::{Context, HashSet, Key, KeyRange, Time, TransactionId, limits, timing};
+use protocol::{Context, HashSet, Key, KeyRange, NodeId, Time, TransactionId, limits, timing};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -21,7 +21,7 @@ const LONGEST_SILENCE: Duration = timing::IDLE_TIMEOUT;
 /// A sweep looks at no more of a requester's queue entries. Whoever waits at another evicts it on asking again.
 const MOST_SWEPT: usize = limits::KEYS_PER_TURN;
 
-/// To hand over so many takes a small part of a lease. Grace has its price, since it delays a dead checker's replacement.
+/// To hand over so many takes a small part of a lease. Grace has its price, since it delays a dead checker's replacement a little.
 const MOST_WITHOUT_GRACE: usize = 4 * limits::KEYS_PER_TURN;
 
 impl Requester {
@@ -38,6 +38,14 @@ impl LockTable {
         self.silent.remove(&transaction);
         self.slow_gateways.renew(transaction, requester, now);
         requester.lease_id
+    }
+
+    /// For a thread of a gateway that is in a long turn, and cannot name its transactions.
+    pub fn renew_all_of(&mut self, gateway: NodeId, now: Time) {
+        for (&transaction, requester) in self.requesters.iter_mut().filter(|(it, _)| it.gateway == gateway) {
+            self.silent.remove(&transaction);
+            self.slow_gateways.renew(transaction, requester, now);
+        }
     }
 
     /// Returns the present lease id, or one of `keys` whose lock has not been the transaction's ever since `lease_id`.
