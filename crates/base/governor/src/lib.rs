@@ -17,6 +17,7 @@
 //! | allocate much at once | [`reserve`], first |
 //! | call a library that may run long, and has no checkpoints | [`offload`] |
 //! | go through millions of keys outside a statement | [`in_turns`] |
+//! | go through them where a statement must not be stopped | [`Pace::giving_way`], or [`give_way`] |
 //! | free a tree of many megabytes | [`discard`] |
 //! | decide whether to spill, or to take more in | [`memory_left`], [`process_has_room`] |
 //!
@@ -54,7 +55,7 @@ pub use priority::{
     Priority, count_rest, count_work_elsewhere, is_beside_traffic, is_long, is_urgent, rest_left,
     without_rests,
 };
-pub use turns::{Pace, STEPS_PER_TURN, in_turns};
+pub use turns::{Pace, STEPS_PER_SLICE, STEPS_PER_TURN, give_way, in_turns};
 pub use working_set::{WorkingSet, boxed, pinned, prefetch};
 
 /// A wait that the [`Host`] provides.

@@ -354,6 +354,10 @@ impl Account {
         self.mark.set(Some(thread_bytes()));
     }
 
+    pub fn is_open(&self) -> bool {
+        self.mark.get().is_some()
+    }
+
     #[inline]
     pub fn close(&self) {
         self.update();

@@ -296,7 +296,7 @@ impl Transaction {
             let mut read_write_sets =
                 state.read_write_sets_with(&expected, &topology, validated, config, pace);
             self.database.filtered_tables(|it| it.show_images(state, &expected, &mut read_write_sets));
-            let holdings = state.holdings(&topology);
+            let holdings = state.holdings(&topology, pace);
             let change_list = state.change_list(id, &topology, self.database.now(), config.row_piece_bytes);
             let changes = state.changes(
                 id,

@@ -334,7 +334,8 @@ impl Transaction {
     pub(crate) fn drop_out(&self) {
         let role = self.state().membership.role.take().map(|role| *role);
         let Some(Role::Running(mut group, Some(start))) = role else { return };
-        if !self.state().is_plain() {
+        // To give back many locks would let other sessions run, which a destructor must not.
+        if !self.state().is_plain() || self.state().has_locked_much_since(start) {
             return self.database.groups(|groups| groups.forget(&group.row));
         }
         self.undo_since(start);

@@ -30,6 +30,7 @@ use crate::locks::request::PendingRequest;
 use crate::locks::waiting::Waited;
 use crate::state::buffer::Sharing;
 use crate::{Error, Isolation, LockMode, Result, Transaction};
+use governor::Pace;
 use protocol::message::check::{News, Question, QueueMode, Reply, WaitLimit};
 use protocol::{Epoch, Key, Node, Topology, rarely};
 use std::time::Duration;
@@ -72,7 +73,7 @@ impl Transaction {
             return false;
         }
         self.settle_intention_locks(|key| keys.contains(key));
-        let wanted = self.state().still_to_request(keys, mode.queue_mode(), mode == LockMode::Write);
+        let wanted = self.still_to_request(keys, mode.queue_mode(), mode == LockMode::Write);
         let backs_off = self.backs_off(keys);
         let (topology, mode) = (self.database.topology(), mode.queue_mode());
         let Some(keys) = by_partition(&wanted, &topology).next() else { return false };
@@ -131,7 +132,7 @@ impl Transaction {
             rarely(|| self.take_parent_locks_first(keys)).await?;
         }
         self.await_keys(keys, mode.queue_mode(), mode == LockMode::Write, wait).await?;
-        keys.iter().for_each(|key| self.note_locked(key, mode, Standing::Lock));
+        Pace::giving_way().over(keys).for_each(|key| self.note_locked(key, mode, Standing::Lock));
         Ok(())
     }
 
@@ -216,7 +217,7 @@ impl Transaction {
             Err(Error::Unavailable("a checker")) if self.state().is_internal => return Ok(()),
             awaited => awaited?,
         }
-        keys.iter().for_each(|key| self.note_locked(key, mode, Standing::Hint));
+        Pace::giving_way().over(keys).for_each(|key| self.note_locked(key, mode, Standing::Hint));
         Ok(())
     }
 
@@ -227,7 +228,7 @@ impl Transaction {
     ) -> std::result::Result<(), E> {
         let before = self.state().queue_entries.savepoint();
         work.await?;
-        self.leave_queues_since(&mut self.state(), before);
+        self.leave_queues_since(before);
         Ok(())
     }
 
@@ -285,7 +286,7 @@ impl Transaction {
     ) -> Result<Option<Key>> {
         loop {
             let times_given_way = self.state().queue_entries.times_given_way;
-            let mut wanted = self.state().still_to_request(statement, mode, is_write);
+            let mut wanted = self.still_to_request(statement, mode, is_write);
             let gate = self.gate_of(statement);
             if let Some(gate) = gate {
                 wanted.sort_by_key(|&key| key != gate);
@@ -372,7 +373,7 @@ impl Transaction {
     /// Leaves the rows and the lock grant where the statement will look for them, so that as a rule it
     /// runs again without a round trip. Everyone behind it in the queue is spared that wait too.
     async fn prepare_rerun(&self, keys: &[&Key], mode: QueueMode, news: News) -> Result<()> {
-        self.state().undo_statement();
+        self.undo_statement();
         if self.state().predictor.has_checked_ahead() {
             // That check was of the old rows. The next run makes another, beside its lookups.
             self.abandon_early_checks(&mut self.state());

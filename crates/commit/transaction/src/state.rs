@@ -561,7 +561,7 @@ impl Transaction {
 
     /// Undoes the statement so far, and returns the error that has it run again.
     pub fn restart_statement(&self) -> Error {
-        self.state().undo_statement();
+        self.undo_statement();
         Error::Rerun
     }
 
@@ -612,6 +612,11 @@ impl Transaction {
         state.end_query();
         state.go_on_to_newest_snapshot();
         state.skipping = Skipping::Stale;
+        if state.queue_entries.has_much_to_settle() {
+            drop(state);
+            self.settle_most_queue_entries();
+            state = self.state();
+        }
         self.settle_queue_entries(&mut state);
     }
 
@@ -663,12 +668,13 @@ impl Transaction {
 
     /// Undoes all since `start`, of which its client has seen nothing.
     pub(crate) fn undo_since(&self, start: Savepoint) {
-        let state = &mut *self.state();
+        let mut state = self.state();
         state.undo_unseen(start);
         state.folded.end = state.folded.end.min(start.writes);
         state.is_between_statements = true;
-        self.leave_queues_since(state, start.locks);
-        self.settle_queue_entries(state);
+        drop(state);
+        self.leave_queues_since(start.locks);
+        self.settle_queue_entries(&mut self.state());
     }
 
     /// Whether a rollback to `savepoint` would undo any write.
@@ -699,9 +705,14 @@ impl Transaction {
         // Writes from before the savepoint have been undone, so the rest must not commit.
         state.is_doomed |= savepoint.writes > state.writes.mark();
         state.unfold_reads_since(savepoint.writes);
+        drop(state);
+        // That the delta was allowed told the client something about the counter.
+        let note_counted =
+            |state: &mut State, key| state.note(Reading::Columns(Columns::ALL), || Target::Key(key));
+        self.undo_most_writes(savepoint.writes, note_counted);
+        let mut state = self.state();
         for key in state.writes.undo_to(savepoint.writes) {
-            // That the delta was allowed told the client something about the counter.
-            state.note(Reading::Columns(Columns::ALL), || Target::Key(key));
+            note_counted(&mut state, key);
         }
         state.statement_writes = state.statement_writes.min(savepoint.writes);
         state.earlier_bytes = state.writes.bytes();
@@ -710,7 +721,9 @@ impl Transaction {
         // An imported snapshot is older than the one that the transaction began with.
         let first_snapshot = state.snapshot().map(|snapshot| snapshot.min(state.id.began));
         state.schema.catalog_epoch = savepoint.catalog_epoch.max(first_snapshot);
-        self.leave_queues_since(&mut state, savepoint.locks);
+        drop(state);
+        self.leave_queues_since(savepoint.locks);
+        let mut state = self.state();
         if state.isolation == Isolation::ReadCommitted {
             state.reads.forget_since(savepoint.reads);
             state.schema.require_only_first(savepoint.guards);

@@ -14,7 +14,6 @@ use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
 const FEW_KEYS: usize = 24;
-const COMPARISONS_PER_STEP: usize = 16;
 
 /// What a transaction has not done yet, and is expected to do before it commits.
 #[derive(Clone, Debug, Default)]
@@ -158,16 +157,9 @@ pub fn merged(keys: Vec<(Key, Access)>) -> Vec<(Key, Access)> {
 }
 
 fn merged_at(mut keys: Vec<(Key, Access)>, pace: &Pace) -> Vec<(Key, Access)> {
-    let mut comparisons = 0usize;
-    keys.sort_by(|a, b| {
-        comparisons += 1;
-        if comparisons.is_multiple_of(COMPARISONS_PER_STEP) {
-            pace.step();
-        }
-        a.0.cmp(&b.0)
-    });
+    keys.sort_by(|a, b| pace.compare(&a.0, &b.0));
     keys.dedup_by(|later, first| {
-        let same = later.0 == first.0;
+        let same = pace.compare(&later.0, &first.0).is_eq();
         if same {
             first.1 = first.1.union(later.1);
         }
@@ -257,16 +249,27 @@ impl State {
     pub(crate) fn read_write_sets_since(
         &self,
         snapshot: Epoch,
-        mut keys: Vec<(Key, Access)>,
+        keys: Vec<(Key, Access)>,
         reads: &[Read],
         topology: &Topology,
     ) -> BTreeMap<NodeId, ReadWriteSet> {
+        self.read_write_sets_since_at(snapshot, keys, reads, topology, &Pace::default())
+    }
+
+    pub(crate) fn read_write_sets_since_at(
+        &self,
+        snapshot: Epoch,
+        mut keys: Vec<(Key, Access)>,
+        reads: &[Read],
+        topology: &Topology,
+        pace: &Pace,
+    ) -> BTreeMap<NodeId, ReadWriteSet> {
         // Whatever a checker has seen change in a staged table is the transaction's own doing.
         keys.retain(|(key, _)| !self.staged.contains(key));
-        let reads = reads.iter().filter(|read| !self.staged.contains(read.target.start()));
+        let reads = pace.over(reads).filter(|read| !self.staged.contains(read.target.start()));
         let mut divider = Divider { snapshot, ..Divider::new(self, topology, keys) };
         reads.filter(|read| read.required).for_each(|read| divider.read(read));
-        divider.finish()
+        divider.finish_at(pace)
     }
 
     /// That of a transaction which has made only these reads.

@@ -31,7 +31,7 @@ impl Transaction {
     async fn await_rows_of_deltas(&self, rows: &[Key], wait: Wait) -> Result<()> {
         self.snapshot().await?;
         loop {
-            let wanted = self.state().still_to_request(rows, QueueMode::Exclusive, false);
+            let wanted = self.still_to_request(rows, QueueMode::Exclusive, false);
             let topology = self.database.assigned_topology().await?;
             let Some(keys) = by_partition(&wanted, &topology).next() else { return Ok(()) };
             let waited = self.request_lock_among(keys, &[], QueueMode::Exclusive, wait).await;

@@ -12,6 +12,7 @@ use crate::locks::queue_entries::MOST_KEYS_AT_ONCE;
 use crate::state::State;
 use crate::{Error, Result, Transaction};
 use futures_util::future::{try_join, try_join_all};
+use governor::Pace;
 use protocol::message::check::{LockLeaseId, Question, Reply};
 use protocol::{Key, Node, NodeId, Topology};
 use smallvec::SmallVec;
@@ -26,9 +27,9 @@ pub(crate) struct Holding<Keys = Key> {
 }
 
 impl State {
-    pub(crate) fn holdings(&self, topology: &Topology) -> SmallVec<[Holding; 2]> {
+    pub(crate) fn holdings(&self, topology: &Topology, pace: &Pace) -> SmallVec<[Holding; 2]> {
         gather_with(
-            self.queue_entries.locks().chain(self.hints_on_loaded_parents()),
+            pace.over(self.queue_entries.locks().chain(self.hints_on_loaded_parents())),
             topology,
             Key::clone,
             |_, _| {},
@@ -89,7 +90,10 @@ impl Transaction {
 
     /// Fails unless the checkers have had the transaction down for each of its locks all along.
     pub(crate) async fn confirm_locks(&self) -> Result<()> {
-        self.confirm_holdings(|topology| gather(self.state().queue_entries.locks(), topology)).await
+        self.confirm_holdings(|topology| {
+            self.go_through(|state, pace| gather(pace.over(state.queue_entries.locks()), topology))
+        })
+        .await
     }
 
     pub(super) async fn confirm_holdings(
@@ -104,7 +108,7 @@ impl Transaction {
                     Some(Reply::Moved) => return Ok(false),
                     _ => return Err(Error::Unavailable("a checker")),
                 };
-                keys.iter().for_each(|key| self.state().queue_entries.note_lease_id(key, present));
+                self.change_for_each(keys, |state, key| state.queue_entries.note_lease_id(key, present));
             }
             Ok(true)
         };

@@ -169,7 +169,7 @@ impl Transaction {
             Err(Error::LockNotAvailable(_)) => {}
             taken => return taken,
         }
-        self.state().undo_statement();
+        self.undo_statement();
         self.leave_unwritten_among(&mut self.state(), keys);
         loop {
             match self.await_keys(keys, QueueMode::Exclusive, false, Wait::Forever).await {
@@ -197,7 +197,7 @@ impl Transaction {
             return Ok(());
         }
         self.snapshot().await?;
-        let wanted = self.state().still_to_request(&keys, QueueMode::Share, false);
+        let wanted = self.still_to_request(&keys, QueueMode::Share, false);
         let mut rest = &wanted[..];
         while !rest.is_empty() {
             let topology = self.database.assigned_topology().await?;

@@ -7,13 +7,17 @@ use crate::Transaction;
 use crate::locks::request::PendingRequest;
 use crate::state::State;
 use crate::state::buffer::Write;
+use governor::{Pace, STEPS_PER_SLICE};
 use protocol::message::check::{LockLeaseId, LockRequest, News, Precedence, QueueMode};
-use protocol::{Epoch, Key, NodeId, Seldom, TableId};
+use protocol::{Epoch, Key, NodeId, Seldom, TableId, TransactionId};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The most keys in one message about locks, so that no checker is kept from its other work for long.
 pub(crate) const MOST_KEYS_AT_ONCE: usize = 16_384;
+
+/// The keys whose queues a transaction has left, by their checkers.
+type Left = BTreeMap<NodeId, Vec<Key>>;
 
 /// What a key is held as.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -329,6 +333,15 @@ impl QueueEntries {
         self.by_key.get(key).is_some_and(|entry| entry.is(Standing::Hint))
     }
 
+    /// At most so many keys are concerned by a rollback to `savepoint`.
+    pub fn steps_since(&self, savepoint: Locked) -> usize {
+        self.reliances.len().saturating_sub(savepoint.reliances) + self.granted.len()
+    }
+
+    pub fn has_much_to_settle(&self) -> bool {
+        self.asked.len() + self.granted.len() > STEPS_PER_SLICE
+    }
+
     pub fn has_locks(&self) -> bool {
         self.locks > 0
     }
@@ -470,6 +483,14 @@ impl QueueEntries {
         self.is_committing = is_committing;
     }
 
+    fn remove_if(&mut self, key: &Key, is_unwanted: impl Fn(&QueueEntry) -> bool, left: &mut Left) {
+        if self.by_key.get(key).is_some_and(is_unwanted)
+            && let Some(checker) = self.remove(key)
+        {
+            left.entry(checker).or_default().push(key.clone());
+        }
+    }
+
     fn remove(&mut self, key: &Key) -> Option<NodeId> {
         let entry = self.by_key.remove(key)?;
         self.queued -= usize::from(entry.hold.is_none());
@@ -498,17 +519,19 @@ impl State {
 
     /// The rows that it has locked since `savepoint`, and to which it still adds. A number that was drawn under such a
     /// lock outlasts a rollback, so [the lock](super::delta_order) does too.
-    fn locks_of_deltas_since(&self, savepoint: Locked) -> Vec<Key> {
-        let raised = self.queue_entries.reliances.iter().skip(savepoint.reliances);
+    fn locks_of_deltas_since(&self, savepoint: Locked, pace: &Pace) -> Vec<Key> {
+        let raised = pace.over(self.queue_entries.reliances.iter().skip(savepoint.reliances));
         let is_kept =
-            |key| self.queue_entries.is_lock(key) && matches!(self.writes.get(key), Some(Write::Add { .. }));
+            |key| matches!(self.writes.get(key), Some(Write::Add { .. })) && self.queue_entries.is_lock(key);
         let kept = raised.filter_map(|reliance| match reliance {
             Reliance::Raised(key, ..) if is_kept(key) => Some(key.clone()),
             _ => None,
         });
         kept.collect()
     }
+}
 
+impl Transaction {
     /// In order, so that two statements cannot deadlock by locking the same rows. A row that the transaction has
     /// staged needs no lock, since nobody else can see it. Nor does it need one to write a row that it has put.
     pub(super) fn still_to_request<'a>(
@@ -517,22 +540,22 @@ impl State {
         mode: QueueMode,
         is_write: bool,
     ) -> SmallVec<[&'a Key; 4]> {
-        let is_own = |key| {
-            self.queue_entries.holds(key, mode)
-                || self.staged.contains(key)
-                || self.queue_entries.table_over(key).is_some()
-                || is_write
-                    && matches!(self.writes.get(key), Some(Write::Put(_)))
-                    && !self.queue_entries.by_key.contains_key(key)
-        };
-        let mut keys: SmallVec<[&Key; 4]> = keys.iter().filter(|key| !is_own(key)).collect();
-        keys.sort_unstable();
-        keys.dedup();
-        keys
+        self.go_through(|state, pace| {
+            let is_own = |key| {
+                state.queue_entries.holds(key, mode)
+                    || state.staged.contains(key)
+                    || state.queue_entries.table_over(key).is_some()
+                    || is_write
+                        && matches!(state.writes.get(key), Some(Write::Put(_)))
+                        && !state.queue_entries.by_key.contains_key(key)
+            };
+            let mut keys: SmallVec<[&Key; 4]> = pace.over(keys).filter(|key| !is_own(key)).collect();
+            keys.sort_unstable_by(|one, other| pace.compare(one, other));
+            keys.dedup_by(|one, other| pace.compare(one, other).is_eq());
+            keys
+        })
     }
-}
 
-impl Transaction {
     /// For operators: each row lock that it holds, and each that it has asked for and not been granted.
     /// It may have very many, so the caller can ask about `only` some keys.
     pub fn row_locks(&self, only: Option<&[Key]>) -> Vec<RowLock> {
@@ -650,6 +673,28 @@ impl Transaction {
         state.queue_entries.keep_reliances();
     }
 
+    /// Does in slices whatever part of [`Self::settle_queue_entries`] grows with the statement.
+    pub(crate) fn settle_most_queue_entries(&self) {
+        let mark = self.state().queue_entries.grants_before_statement;
+        let (mut unmet, mut provisional, mut upgraded) = (SmallVec::new(), Vec::new(), SmallVec::new());
+        self.go_through(|State { queue_entries: entries, .. }, pace| {
+            let is_unmet = |entry: &QueueEntry| entry.hold.is_none() || entry.awaits_upgrade();
+            let asked = pace.over(&entries.asked).filter(|key| entries.by_key.get(*key).is_some_and(is_unmet));
+            unmet.extend(asked.cloned());
+            if entries.held() > entries.locks || entries.has_upgraded {
+                for grant @ (_, key) in pace.over(&entries.granted) {
+                    let Some(entry) = entries.by_key.get(key) else { continue };
+                    provisional.extend(entry.is(Standing::Provisional).then(|| key.clone()));
+                    upgraded.extend(entry.is_stronger_than_needed().then(|| grant.clone()));
+                }
+            }
+        });
+        self.leave_in_slices(&provisional, |entry| entry.is_first_granted_after(mark));
+        self.leave_in_slices(&unmet, |entry| entry.hold.is_none());
+        let entries = &mut self.state().queue_entries;
+        (entries.asked, entries.granted) = (unmet, upgraded);
+    }
+
     /// For a statement that has asked for locks. Those up to `mark` were granted before it.
     #[inline(never)]
     fn leave_needless_queues(&self, state: &mut State, mark: u64) {
@@ -677,19 +722,43 @@ impl Transaction {
 
     /// After a rollback to `savepoint`: gives back what it did not rely on then, and a lock that was shared then is shared
     /// again. The lock request that tells others "in progress" stays.
-    pub(crate) fn leave_queues_since(&self, state: &mut State, savepoint: Locked) {
-        let of_deltas = state.locks_of_deltas_since(savepoint);
-        let mut newer = state.queue_entries.stop_relying_since(savepoint.reliances);
-        of_deltas.iter().for_each(|key| state.queue_entries.raise(key, Standing::Lock, QueueMode::Exclusive));
-        newer.extend(state.queue_entries.granted_since(savepoint.grants));
-        if state.keeps_starting_again() {
-            // A table's new grant has the statement run again, so its handler must not lose what an earlier run got.
-            newer.retain(|key| {
-                !is_of_system(key) || state.queue_entries.is_granted_since(key, savepoint.grants)
-            });
+    pub(crate) fn leave_queues_since(&self, savepoint: Locked) {
+        let of_deltas = self.go_through(|state, pace| state.locks_of_deltas_since(savepoint, pace));
+        let mut newer = self.stop_relying_on_most(savepoint);
+        newer.extend(self.state().queue_entries.stop_relying_since(savepoint.reliances));
+        self.change_for_each(&of_deltas, |state, key| {
+            state.queue_entries.raise(key, Standing::Lock, QueueMode::Exclusive)
+        });
+        self.go_through(|state, pace| {
+            newer.extend(pace.over(state.queue_entries.granted_since(savepoint.grants)));
+            if state.keeps_starting_again() {
+                // A table's new grant has the statement run again, so its handler must not lose what an earlier run got.
+                newer.retain(|key| {
+                    !is_of_system(key) || state.queue_entries.is_granted_since(key, savepoint.grants)
+                });
+            }
+        });
+        self.leave_in_slices(&newer, |entry| entry.is(Standing::Provisional));
+        // A checker goes through all of a transaction's keys for each message, so those are long.
+        for (place, keys) in newer.chunks(MOST_KEYS_AT_ONCE).enumerate() {
+            if place > 0 {
+                governor::give_way();
+            }
+            self.downgrade_if(&mut self.state(), keys.iter().cloned(), QueueEntry::is_stronger_than_needed);
         }
-        self.leave_if(state, newer.iter().cloned(), |_, entry| entry.is(Standing::Provisional));
-        self.downgrade_if(state, newer, QueueEntry::is_stronger_than_needed);
+    }
+
+    /// Takes back all but a slice of what it has come to rely on since `savepoint`. Returns the keys that are now needed less.
+    pub(crate) fn stop_relying_on_most(&self, savepoint: Locked) -> Vec<Key> {
+        let mut keys = Vec::new();
+        while self.state().queue_entries.reliances.len() > savepoint.reliances + STEPS_PER_SLICE {
+            let mut state = self.state();
+            let rest = state.queue_entries.reliances.len() - STEPS_PER_SLICE;
+            keys.extend(state.queue_entries.stop_relying_since(rest));
+            drop(state);
+            governor::give_way();
+        }
+        keys
     }
 
     /// Puts some locks back in the mode in which they are needed.
@@ -754,26 +823,45 @@ impl Transaction {
         keys: impl IntoIterator<Item = Key>,
         is_unwanted: impl Fn(&Key, &QueueEntry) -> bool,
     ) {
-        let mut left = BTreeMap::<NodeId, Vec<Key>>::new();
+        let mut left = Left::new();
         for key in keys {
-            if state.queue_entries.by_key.get(&key).is_some_and(|entry| is_unwanted(&key, entry))
-                && let Some(checker) = state.queue_entries.remove(&key)
-            {
-                left.entry(checker).or_default().push(key);
-            }
+            state.queue_entries.remove_if(&key, |entry| is_unwanted(&key, entry), &mut left);
         }
+        if self.has_to_name(state, &left) {
+            self.release(state.id, left, || {});
+        }
+    }
+
+    /// The same for any number of keys.
+    fn leave_in_slices(&self, keys: &[Key], is_unwanted: impl Fn(&QueueEntry) -> bool) {
+        let mut left = Left::new();
+        self.change_for_each(keys, |state, key| state.queue_entries.remove_if(key, &is_unwanted, &mut left));
+        if self.has_to_name(&mut self.state(), &left) {
+            self.release(self.id(), left, governor::give_way);
+        }
+    }
+
+    /// Does what follows from having `left` some queues. Returns whether their checkers have yet to be told which.
+    fn has_to_name(&self, state: &mut State, left: &Left) -> bool {
         if left.is_empty() {
-            return;
+            return false;
         }
         self.abandon_early_checks(state);
         // The lease goes with the last queue entry, so that the transaction's end needs no second message.
         if state.queue_entries.is_empty() {
-            return self.leave_all_queues(state);
+            self.leave_all_queues(state);
         }
+        !state.queue_entries.is_empty()
+    }
+
+    fn release(&self, id: TransactionId, left: Left, between_long_messages: impl Fn()) {
         for (checker, keys) in left {
             // A checker looks for them from the newest back.
             for keys in keys.rchunks(MOST_KEYS_AT_ONCE) {
-                self.database.checkers(|checkers| checkers.release(state.id, checker, keys.to_vec()));
+                self.database.checkers(|checkers| checkers.release(id, checker, keys.to_vec()));
+                if keys.len() > STEPS_PER_SLICE {
+                    between_long_messages();
+                }
             }
         }
     }

@@ -19,7 +19,7 @@ impl Transaction {
         let spans = spans_of(keys);
         let empty = self.empty_among(&spans).await?;
         let (mut rows, mut doubtful) = (Vec::with_capacity(keys.len()), Vec::new());
-        for (place, key) in keys.iter().enumerate() {
+        for (place, key) in governor::paced(keys).enumerate() {
             if empty.contains(prefix(key)) {
                 let mut state = self.state();
                 state.note(Reading::Columns(Columns::NONE), || Target::Key(key.clone()));
@@ -64,7 +64,7 @@ fn prefix(key: &Key) -> &[u8] {
 /// From the first key to the last, for each prefix that enough of them have. In order.
 fn spans_of(keys: &[Key]) -> Vec<KeyRange> {
     let mut runs = HashMap::<&[u8], (usize, &Key, &Key)>::default();
-    for key in keys {
+    for key in governor::paced(keys) {
         let (count, first, last) = runs.entry(prefix(key)).or_insert((0, key, key));
         (*count, *first, *last) = (*count + 1, key.min(first), key.max(last));
     }

@@ -336,8 +336,18 @@ impl Writes {
             let Replaced { until, until_by_table, .. } = &mut *past.borrow_mut();
             until_by_table.values_mut().chain([until]).for_each(|until| *until = mark.min(*until));
         }
+        self.undo_newest(self.count_since(mark))
+    }
+
+    /// How many writes can be undone back to `mark`.
+    pub(super) fn count_since(&self, mark: usize) -> usize {
+        self.undo.len() - self.place_of(mark)
+    }
+
+    /// A part of [`Self::undo_to`], which has to follow.
+    pub(super) fn undo_newest(&mut self, count: usize) -> Vec<Key> {
         let mut counted = Vec::new();
-        for Undo { key, details } in self.undo.split_off(self.place_of(mark)).into_iter().rev() {
+        for Undo { key, details } in self.undo.split_off(self.undo.len() - count).into_iter().rev() {
             if let Some(Write::Add { .. }) = self.replace(key.clone(), details.and_then(|it| it.previous)) {
                 counted.push(key);
             }

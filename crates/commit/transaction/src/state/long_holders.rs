@@ -49,7 +49,7 @@ impl Database {
                 return None;
             }
             let (confirmation, to) = state.begin_confirmation(present);
-            (confirmation, to, state.earlier_read_write_sets(&topology))
+            (confirmation, to, state.earlier_read_write_sets(&topology, &governor::Pace::default()))
         };
         while !read_write_sets.is_empty() {
             let some = read_write_sets.split_off(read_write_sets.len().saturating_sub(ASKED_AT_ONCE));

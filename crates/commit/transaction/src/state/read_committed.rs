@@ -20,6 +20,7 @@ use crate::state::{Savepoint, State};
 use crate::stream::Stream;
 use crate::{Error, Isolation, Result, Transaction};
 use futures_util::future::try_join;
+use governor::Pace;
 use protocol::message::check::{Access, QueueMode, ReadWriteSet};
 use protocol::row::Columns;
 use protocol::{Epoch, Key, NodeId, Seldom, Topology, limits};
@@ -227,14 +228,15 @@ impl State {
     }
 
     /// One for each base and checker.
-    pub(super) fn earlier_read_write_sets(&self, topology: &Topology) -> Vec<(NodeId, ReadWriteSet)> {
+    pub(super) fn earlier_read_write_sets(&self, topology: &Topology, pace: &Pace) -> Vec<(NodeId, ReadWriteSet)> {
         let (mut read_write_sets, mut previous) = (Vec::new(), Base::default());
         for &base in &self.statements.bases {
             let locked = self.queue_entries.rows_to_write(previous.reliances..base.reliances);
             let locked = locked.map(|key| (key.clone(), Access::reading(Columns::ALL)));
-            let keys = self.writes.accesses_between(previous.writes..base.writes).chain(locked).collect();
+            let keys = self.writes.accesses_between(previous.writes..base.writes).chain(locked);
+            let keys = pace.over(keys).collect();
             let reads = &self.reads.as_slice()[previous.reads..base.reads];
-            read_write_sets.extend(self.read_write_sets_since(base.snapshot, keys, reads, topology));
+            read_write_sets.extend(self.read_write_sets_since_at(base.snapshot, keys, reads, topology, pace));
             previous = base;
         }
         if let (Some(id), Some(base)) = (self.public_id, self.statements.outcome_base) {
@@ -482,7 +484,7 @@ impl Transaction {
         'asking: loop {
             let topology = self.database.assigned_topology().await?;
             let to = self.working_snapshot().await?;
-            let mut read_write_sets = self.state().earlier_read_write_sets(&topology);
+            let mut read_write_sets = self.go_through(|state, pace| state.earlier_read_write_sets(&topology, pace));
             read_write_sets.iter_mut().for_each(|(_, read_write_set)| narrow(read_write_set));
             while !read_write_sets.is_empty() {
                 let some = read_write_sets.split_off(read_write_sets.len().saturating_sub(ASKED_AT_ONCE));

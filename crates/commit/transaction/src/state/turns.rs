@@ -1,14 +1,22 @@
 //! Going through millions of reads and writes without keeping the thread from its other sessions.
 //!
-//! Invariant: a pass sees one state throughout, since it keeps that borrowed. Meanwhile others may only look at it.
+//! Invariant: whenever the thread is given up, other sessions may look at the state, and nobody else changes it. So a pass that
+//! only reads keeps it borrowed throughout, and one that changes it borrows it anew for each slice.
 
-use super::State;
+use super::{Savepoint, State};
 use crate::Transaction;
-use governor::Pace;
-use protocol::{rarely, timing};
+use governor::{Pace, STEPS_PER_SLICE};
+use protocol::{Key, rarely, timing};
 use std::cell::Ref;
 
 const MOST_UNBROKEN_STEPS: usize = 4 * governor::STEPS_PER_TURN;
+
+impl State {
+    /// Whether to give back the locks since `start` would take more than one slice.
+    pub(crate) fn has_locked_much_since(&self, start: Savepoint) -> bool {
+        self.queue_entries.steps_since(start.locks) >= STEPS_PER_SLICE
+    }
+}
 
 impl Transaction {
     /// For whatever another session may ask, which can come in the middle of [a pass](Self::in_turns).
@@ -29,6 +37,47 @@ impl Transaction {
             return pass(&Pace::default());
         }
         rarely(|| governor::in_turns(|| self.database.sleep(timing::RESOLUTION), pass)).await
+    }
+
+    /// The same without an `await`, for code that a session runs.
+    #[inline]
+    pub(crate) fn go_through<T>(&self, pass: impl FnOnce(&State, &Pace) -> T) -> T {
+        pass(&self.observed_state(), &Pace::giving_way())
+    }
+
+    /// Makes a `change` for each of any number of `items`.
+    #[inline]
+    pub(crate) fn change_for_each<T>(&self, items: &[T], mut change: impl FnMut(&mut State, &T)) {
+        for (place, slice) in items.chunks(STEPS_PER_SLICE).enumerate() {
+            if place > 0 {
+                governor::give_way();
+            }
+            let state = &mut *self.state();
+            slice.iter().for_each(|item| change(state, item));
+        }
+    }
+
+    /// Undoes all but a slice of the writes since `mark`, and passes on the keys from which it has taken a delta back.
+    #[inline]
+    pub(super) fn undo_most_writes(&self, mark: usize, mut note_counted: impl FnMut(&mut State, Key)) {
+        while self.state().writes.count_since(mark) > STEPS_PER_SLICE {
+            let mut state = self.state();
+            let counted = state.writes.undo_newest(STEPS_PER_SLICE);
+            counted.into_iter().for_each(|key| note_counted(&mut state, key));
+            drop(state);
+            governor::give_way();
+        }
+    }
+
+    /// As [`State::undo_statement`], for a statement of any size.
+    pub(crate) fn undo_statement(&self) {
+        if !self.state().is_between_statements {
+            let (writes, locks) =
+                self.go_through(|state, _| (state.statement_writes, state.queue_entries.start_of_statement()));
+            self.undo_most_writes(writes, |_, _| {});
+            self.stop_relying_on_most(locks);
+        }
+        self.state().undo_statement();
     }
 
     /// For one that has committed, and is about to be dropped. That would free all its writes at once.

@@ -21,7 +21,7 @@ impl Transaction {
     /// As [`Self::confirm_earlier_statements`], where the checkers have forgotten.
     pub async fn vouch_for_earlier_statements(&self) -> Result<()> {
         let (topology, to) = (self.database.assigned_topology().await?, self.working_snapshot().await?);
-        let read_write_sets = self.state().earlier_read_write_sets(&topology);
+        let read_write_sets = self.go_through(|state, pace| state.earlier_read_write_sets(&topology, pace));
         self.compare_read_write_sets(&read_write_sets, to).await?;
         self.state().statements.forget_bases();
         Ok(())
@@ -36,7 +36,7 @@ impl Transaction {
         if self.isolation() != Isolation::ReadCommitted {
             self.compare_reads(snapshot, to).await?;
         }
-        let mut read_write_sets = self.state().earlier_read_write_sets(&topology);
+        let mut read_write_sets = self.go_through(|state, pace| state.earlier_read_write_sets(&topology, pace));
         read_write_sets.iter_mut().for_each(|(_, read_write_set)| keep_only(read_write_set, is_users));
         self.compare_rows(&read_write_sets, to).await?;
         self.confirm_part_of_earlier_statements(|read_write_set| {

@@ -464,7 +464,7 @@ pub(crate) async fn write_part(
         let mut is_taken =
             |place: usize| found[place].is_some() || probed.len() > 1 && !seen.insert(&probed[place]);
         if let Some(Probe { change, index }) =
-            (0..probed.len()).find(|&place| is_taken(place)).map(|place| &probes[place])
+            governor::paced(0..probed.len()).find(|&place| is_taken(place)).map(|place| &probes[place])
             && let Change::Row { new: Some(row), .. } = &changes.rows[*change]
         {
             blame(*change);
