@@ -1359,3 +1359,32 @@
 --> 0
 [holder] COMMIT;
 --> COMMIT
+
+=== a_rollback_of_thousands_of_locks_and_writes_keeps_all_from_before_its_savepoint
+-- So many are undone in slices. Some were shared before the savepoint, and are shared again afterwards.
+\except tiny: its writes would be staged
+CREATE TABLE seats (id int PRIMARY KEY, price int, buyer text); INSERT INTO seats SELECT generate_series(1, 7000), 10;
+--> CREATE TABLE
+--> INSERT 0 7000
+BEGIN; UPDATE seats SET buyer = 'Ann' WHERE id <= 100;
+--> BEGIN
+--> UPDATE 100
+SELECT count(*) FROM (SELECT FROM seats WHERE id BETWEEN 101 AND 2500 FOR SHARE) shared;
+--> count:int8
+--> 2400
+SAVEPOINT s; UPDATE seats SET buyer = 'Bob'; UPDATE seats SET price = price + 1; ROLLBACK TO s;
+--> SAVEPOINT
+--> UPDATE 7000
+--> UPDATE 7000
+--> ROLLBACK
+[b] SELECT count(*), min(id) FROM (SELECT id FROM seats FOR SHARE SKIP LOCKED) shared;
+--> count:int8 | min:int4
+--> 6900 | 101
+[b] SELECT count(*), min(id) FROM (SELECT id FROM seats FOR UPDATE SKIP LOCKED) free;
+--> count:int8 | min:int4
+--> 4500 | 2501
+COMMIT;
+--> COMMIT
+SELECT buyer, count(*), sum(price) FROM seats WHERE buyer IS NOT NULL OR price <> 10 GROUP BY buyer;
+--> buyer:text | count:int8 | sum:int8
+--> Ann | 100 | 1000

@@ -193,3 +193,19 @@ fn a_statement_ends_without_waiting_for_its_helper() {
     drop(release);
     assert_eq!(run(Limits::NONE, || offload(0, || 6 * 7), |_| {}), 42);
 }
+
+#[test]
+fn a_pass_that_gives_way_is_not_stopped_and_stays_uncharged() {
+    let pass = |steps| {
+        let (mut turns, limits) = (0, Limits { memory_bytes: 1 << 30, ..Limits::NONE });
+        let fill = || Vec::from_iter(governor::Pace::giving_way().over(0..steps).map(|_| vec![0u8; 1024]));
+        let charged = || governor::measured(|| governor::uncharged(fill)).1;
+        let cancel = |world: &World| {
+            turns += 1;
+            world.is_cancelled.set(true)
+        };
+        (run(limits, || stoppable(charged), cancel), turns)
+    };
+    assert_eq!(pass(governor::STEPS_PER_SLICE - 1), (Ok(0), 0));
+    assert_eq!(pass(3 * governor::STEPS_PER_SLICE + 100), (Ok(0), 3));
+}

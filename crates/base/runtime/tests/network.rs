@@ -575,3 +575,35 @@ fn a_node_survives_garbled_cells() {
         reach(&a, &b, B).await;
     });
 }
+
+#[test]
+fn a_stand_in_speaks_for_a_thread_that_computes_and_not_for_one_that_is_stuck() {
+    let (topology, [a, b]) = two_nodes();
+    let topology = Arc::new(Topology { cluster_version: ClusterVersion::V11, ..Topology::clone(&topology) });
+    let ((woke, has_woken), (go_on, may_go_on)) = (oneshot::channel(), std::sync::mpsc::channel());
+    let is_heard = AtomicBool::new(false);
+    let (topology, is_heard) = (&topology, &is_heard);
+    let silent = async move || {
+        let endpoint = Endpoint::member(A, a, Access::default()).with_stand_in_for(Role::Router).unwrap();
+        let puppet = Puppet::start_at(topology, endpoint).0;
+        puppet.1.borrow_mut().period = Some(timing::JITTER);
+        puppet.until(|memory| !memory.heard_by_tick.is_empty()).await;
+        std::thread::sleep(2 * timing::FAILURE_TIMEOUT);
+        woke.send(()).unwrap();
+        may_go_on.recv().unwrap();
+        let began = std::time::Instant::now();
+        while !is_heard.load(Relaxed) && began.elapsed() < Duration::from_secs(60) {}
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(move || runtime::block_on(silent()));
+        runtime::block_on(async {
+            let listener = Puppet::start(topology, B, &b).0;
+            has_woken.await.unwrap();
+            let heard_while_stuck = listener.1.borrow().heard;
+            go_on.send(()).unwrap();
+            listener.until(|memory| memory.heard >= 3).await;
+            is_heard.store(true, Relaxed);
+            assert_eq!(heard_while_stuck, 0);
+        })
+    });
+}

@@ -390,6 +390,22 @@ fn a_silent_gateway_loses_its_locks() {
 }
 
 #[test]
+fn a_gateway_that_is_said_to_be_busy_keeps_its_locks_and_nobody_elses() {
+    check(
+        "
+        claim a@10 x            => a turn
+        claim C@10 y            => C turn
+        wait 300                =>
+        busy a                  =>
+        wait 300                =>
+        busy a                  =>
+        poll D@10 x             => D blocked by a
+        poll b@10 y             => b turn
+    ",
+    );
+}
+
+#[test]
 fn a_silent_gateway_keeps_the_locks_that_nobody_wants() {
     check(
         "
@@ -1044,6 +1060,10 @@ impl World {
             let (generation, succession) = (Generation(GENERATION.0 + 2), Succession::default());
             let next = Topology { version: old.version + 2, generation, succession, ..Topology::clone(&old) };
             return Some((ROUTER, FromRouter::Topology(TopologyUpdate::Whole(Arc::new(next))).into()));
+        }
+        if words[0] == "busy" {
+            let word = protocol::message::admin::Admin::Busy(attempt(words[1]).gateway);
+            return Some((NodeId::visitor(7), word.into()));
         }
         if words[0] == "cut" {
             return Some((ROUTER, self.cut(Epoch(words[1].parse().unwrap()), &words[2..]).into()));

@@ -179,9 +179,15 @@ impl Transaction {
     /// Must go with a change of the definition of `table`. It gives every gateway a new schema version,
     /// and fails the transactions that guard `table` and have not yet committed.
     pub fn change_schema(&self, table: TableId) {
-        let mut state = self.state();
+        let slices = || self.state().writes.mark() / governor::STEPS_PER_SLICE;
+        let (slices_before, mut state) = (slices(), self.state());
         state.schema.has_own_changes = true;
         (0..=u8::MAX).for_each(|bucket| state.writes.touch(&guard_key(bucket, table)));
+        drop(state);
+        // One statement may change thousands of partitions.
+        if slices() > slices_before && slices_before > 0 {
+            governor::give_way();
+        }
     }
 
     /// Whether it has written to the catalog, even if that has been undone.

@@ -252,6 +252,8 @@ pub fn note_schema_change(
 }
 
 fn note_redefinition(transaction: &Transaction, [before, after]: [&Catalog; 2], table: Oid) {
+    // A partition's definition takes a copy of its root, with the bounds of all the others.
+    governor::work(256);
     let [old, new] = [before, after].map(|catalog| Definition::of([catalog, after], table));
     if let Some(old) = old.filter(|old| Some(old) != new.as_ref()) {
         table_event(transaction, table, &TableEvent::Redefined(Box::new(old)));
