@@ -12,6 +12,7 @@ pub(crate) mod journals;
 mod lanes;
 pub(crate) mod machine;
 pub(crate) mod outcome;
+mod pending;
 pub(crate) mod read_write_set;
 mod room;
 mod unacknowledged;
@@ -122,13 +123,15 @@ impl Transaction {
     }
 
     fn key_of_long_row(&self) -> Option<Key> {
-        let (state, piece_bytes) = (self.state(), self.database.config().row_piece_bytes);
-        if state.writes.bytes() <= piece_bytes {
+        let piece_bytes = self.database.config().row_piece_bytes;
+        if self.state().writes.bytes() <= piece_bytes {
             return None;
         }
         let is_long =
             |write: &Write| matches!(write, Write::Put(row) if Operation::is_outlined(row, piece_bytes));
-        state.writes.iter().find(|(_, write)| is_long(write)).map(|(key, _)| key.clone())
+        self.go_through(|state, pace| {
+            pace.over(state.writes.iter()).find(|(_, write)| is_long(write)).map(|(key, _)| key.clone())
+        })
     }
 
     /// Waits, no longer than a read may, until a replica has fetched the row. No stream waits for that, so nothing else
@@ -287,6 +290,7 @@ impl Transaction {
         if self.state().last_generation.is_some_and(|last| last < topology.generation) {
             return Err(Error::Conflict(Key::default()));
         }
+        self.require_membership(&topology)?;
         self.check_public_id(&topology)?;
         self.check_locks_are_known()?;
         self.state().writes.change_list.check_slot_scopes(&topology)?;

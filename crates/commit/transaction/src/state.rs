@@ -1171,6 +1171,7 @@ impl Drop for Transaction {
         for &table in &state.queue_entries.locked_tables {
             self.database.lockers(|lockers| lockers.leave(table, state.queue_entries.committed));
         }
+        self.leave_litter(state);
     }
 }
 

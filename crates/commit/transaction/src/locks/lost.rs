@@ -108,7 +108,7 @@ impl Transaction {
                     Some(Reply::Moved) => return Ok(false),
                     _ => return Err(Error::Unavailable("a checker")),
                 };
-                self.change_for_each(keys, |state, key| state.queue_entries.note_lease_id(key, present));
+                self.in_slices(keys).for_each(|key| self.state().queue_entries.note_lease_id(key, present));
             }
             Ok(true)
         };

@@ -130,6 +130,8 @@ pub struct Writes {
     counters: usize,
     /// How many of those rows it has not locked.
     unlocked_counters: usize,
+    /// How many of the writes only stand for a lock.
+    mere_locks: usize,
     /// Those that have been dropped are removed when the next is added.
     pasts: Vec<Weak<RefCell<Replaced>>>,
     pub change_list: Recording,
@@ -159,10 +161,9 @@ impl Writes {
         totals
     }
 
-    /// For a transaction that has committed. Each step of the result frees one write.
+    /// For a transaction that has ended. Each step of the result frees one write.
     pub(super) fn take_apart(&mut self) -> impl Iterator<Item = ()> + use<> {
-        (self.forgotten, self.unlocked_counters) = (self.mark(), 0);
-        let (rows, undo) = (std::mem::take(&mut self.rows), std::mem::take(&mut self.undo));
+        let Writes { rows, undo, .. } = std::mem::take(self);
         rows.into_iter().map(drop).chain(undo.into_iter().map(drop))
     }
 
@@ -193,11 +194,7 @@ impl Writes {
     }
 
     pub fn changes_anything(&self) -> bool {
-        // A touch of a row is only a lock, but other touches announce a new schema or send a notification.
-        let announces = |key: &Key| {
-            matches!(key.table(), Some(protocol::TableId::SCHEMA | protocol::TableId::NOTIFICATIONS))
-        };
-        self.rows.iter().any(|(key, write)| !matches!(write, Write::Touch) || announces(key))
+        self.rows.len() > self.mere_locks
     }
 
     pub fn set(&mut self, key: Key, write: Write) {
@@ -362,11 +359,16 @@ impl Writes {
             let is_unlocked = write.as_ref().is_some_and(Write::is_unlocked_delta);
             (bytes, usize::from(matches!(write, Some(Write::Add { .. }))), usize::from(is_unlocked))
         };
+        // A touch of a row is only a lock, but other touches announce a new schema or send a notification.
+        let announces = matches!(key.table(), Some(TableId::SCHEMA | TableId::NOTIFICATIONS));
+        let is_mere_lock = |write: &Option<Write>| matches!(write, Some(Write::Touch)) && !announces;
+        self.mere_locks += usize::from(is_mere_lock(&write));
         let new = weigh(&write);
         let previous = match write {
             Some(write) => self.rows.insert(key, write),
             None => self.rows.remove(&key),
         };
+        self.mere_locks -= usize::from(is_mere_lock(&previous));
         let old = weigh(&previous);
         self.bytes = self.bytes + new.0 - old.0;
         self.counters = self.counters + new.1 - old.1;

@@ -186,7 +186,7 @@ impl Transaction {
         drop(state);
         // One statement may change thousands of partitions.
         if slices() > slices_before && slices_before > 0 {
-            governor::give_way();
+            self.give_way();
         }
     }
 

@@ -45,16 +45,22 @@ impl Transaction {
         pass(&self.observed_state(), &Pace::giving_way())
     }
 
-    /// Makes a `change` for each of any number of `items`.
+    /// Lets other sessions run between two slices of a change.
+    pub(crate) fn give_way(&self) {
+        // This keeps out a confirmation in the background, which would meet a half-changed state.
+        let _state = self.observed_state();
+        governor::give_way();
+    }
+
+    /// Goes through any number of `items`, for a caller that changes the state with each.
     #[inline]
-    pub(crate) fn change_for_each<T>(&self, items: &[T], mut change: impl FnMut(&mut State, &T)) {
-        for (place, slice) in items.chunks(STEPS_PER_SLICE).enumerate() {
-            if place > 0 {
-                governor::give_way();
+    pub(crate) fn in_slices<'a, T>(&self, items: &'a [T]) -> impl Iterator<Item = &'a T> {
+        items.iter().enumerate().map(|(place, item)| {
+            if (place + 1).is_multiple_of(STEPS_PER_SLICE) {
+                self.give_way();
             }
-            let state = &mut *self.state();
-            slice.iter().for_each(|item| change(state, item));
-        }
+            item
+        })
     }
 
     /// Undoes all but a slice of the writes since `mark`, and passes on the keys from which it has taken a delta back.
@@ -65,7 +71,7 @@ impl Transaction {
             let counted = state.writes.undo_newest(STEPS_PER_SLICE);
             counted.into_iter().for_each(|key| note_counted(&mut state, key));
             drop(state);
-            governor::give_way();
+            self.give_way();
         }
     }
 
@@ -80,19 +86,11 @@ impl Transaction {
         self.state().undo_statement();
     }
 
-    /// For one that has committed, and is about to be dropped. That would free all its writes at once.
+    /// For one that has ended. To drop it would free all its writes and locks at once.
     #[inline]
-    pub async fn free_many_writes(&self) {
-        if self.state().writes.iter().len() > MOST_UNBROKEN_STEPS {
-            let free = async || {
-                let writes = self.state().writes.take_apart();
-                governor::in_turns(
-                    || self.database.sleep(timing::RESOLUTION),
-                    |pace| pace.over(writes).for_each(drop),
-                )
-                .await
-            };
-            rarely(free).await;
+    pub(super) fn leave_litter(&self, state: &mut State) {
+        if state.writes.iter().len() + state.queue_entries.held() > MOST_UNBROKEN_STEPS {
+            self.database.add_litter(state.writes.take_apart().chain(state.queue_entries.take_apart()));
         }
     }
 }

@@ -43,6 +43,8 @@ impl Editor<'_> {
                     || !known.contains(&partition)
                     || before.get(partition) != self.catalog.get(partition)
                 {
+                    // That copies the parent, with the bounds of all its partitions.
+                    governor::work(known.len());
                     let mut child = Table::clone(self.catalog.table(partition));
                     self.conform(&mut child, &parent, old.filter(|_| known.contains(&partition)))?;
                     self.catalog.put(child);
@@ -74,8 +76,8 @@ impl Editor<'_> {
         }
         if !known.is_subset(&kept) {
             for (child, key) in self.catalog.references_to(parent.oid) {
-                let may_have_orphans = key.validity == Validity::NotValid
-                    && table_in(before, child.oid).is_some_and(|it| it.foreign_keys.contains(key));
+                let may_have_orphans =
+                    table_in(before, child.oid).is_some_and(|it| it.foreign_keys.contains(key));
                 let former =
                     || Binder::new(self.context, before).layout_for_statement(before.table(key.parent));
                 let former_parent = may_have_orphans.then(former).transpose()?;
