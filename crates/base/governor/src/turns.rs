@@ -69,7 +69,9 @@ impl Pace<'_> {
     #[cold]
     fn end_slice(&self) {
         match self.pauses {
-            Pauses::InTurns(yielder) if self.steps.get().is_multiple_of(STEPS_PER_TURN) => yielder.suspend(()),
+            Pauses::InTurns(yielder) if self.steps.get().is_multiple_of(STEPS_PER_TURN) => {
+                yielder.suspend(())
+            }
             Pauses::InTurns(_) | Pauses::Never => {}
             Pauses::GivingWay => give_way(),
         }
@@ -95,7 +97,8 @@ impl Pace<'_> {
 /// Runs `pass`, and awaits a `pause` after each turn's steps. The pass must neither recurse deeply nor reach a checkpoint.
 pub async fn in_turns<T, Pause: Future>(pause: impl Fn() -> Pause, pass: impl FnOnce(&Pace) -> T) -> T {
     let Ok(stack) = DefaultStack::new(STACK_BYTES) else { return pass(&Pace::default()) };
-    let paced = |yielder: &Yielder<(), ()>, ()| pass(&Pace { pauses: Pauses::InTurns(yielder), ..Pace::default() });
+    let paced =
+        |yielder: &Yielder<(), ()>, ()| pass(&Pace { pauses: Pauses::InTurns(yielder), ..Pace::default() });
     // SAFETY: the fiber borrows only what this future does, and dropping the future unwinds it. Nothing in this
     // workspace leaks a future that it has polled.
     let mut fiber = unsafe { Coroutine::with_stack_unchecked(stack, paced) };

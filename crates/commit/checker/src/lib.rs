@@ -672,7 +672,9 @@ impl Node for Checker {
             }
             Message::Partitioning(message) => return self.hear_placement(from, message, context),
             Message::Admin(Admin::Stop) => return self.leave_at = context.now,
-            Message::Admin(Admin::Busy(gateway)) => return self.lock_table.renew_all_of(gateway, context.now),
+            Message::Admin(Admin::Busy(gateway)) => {
+                return self.lock_table.renew_all_of(gateway, context.now);
+            }
             // It is calling the roll.
             Message::FromSequencer(FromSequencer::Leader { .. }) => {
                 return context.send(from, ToSequencer::Seen([self.subscriber.seen().cut(); 2]));

@@ -14,7 +14,10 @@ use crate::full_links::FullLinks;
 use crate::heirs::{Heirs, Standby};
 use crate::paths::{Paths, blame_time};
 use protocol::message::cut::Cut;
-use protocol::{ClusterVersion, Context, Epoch, NodeId, PartitionOwner, RangeMap, Role, Succession, Time, Topology, timing};
+use protocol::{
+    ClusterVersion, Context, Epoch, NodeId, PartitionOwner, RangeMap, Role, Succession, Time, Topology,
+    timing,
+};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -468,7 +471,8 @@ mod tests {
     #[test]
     fn grace_excuses_only_a_checker_that_shows_signs_of_life() {
         let millis_kept = |cluster_version, busy_millis| {
-            let (mut topology, config) = (Topology { cluster_version, ..Topology::empty(1) }, Config::default());
+            let (mut topology, config) =
+                (Topology { cluster_version, ..Topology::empty(1) }, Config::default());
             let [owner, standby] = ["a", "b"].map(|it| PartitionOwner {
                 node: topology.add_node(NodeSpec::new(Role::Checker, "", it)),
                 incarnation: 1,

@@ -338,7 +338,9 @@ impl Worker {
                     Command::Serve(arrival) => lobby.enter(arrival),
                     // Whoever asked may have given up.
                     Command::Answer(_, asker) if asker.is_closed() => {}
-                    Command::Answer(question, asker) => _ = asker.send(runtime::turn("question", || self.answer(&question))),
+                    Command::Answer(question, asker) => {
+                        _ = asker.send(runtime::turn("question", || self.answer(&question)))
+                    }
                     Command::Shed(balancer, count) => self.shed(balancer, count),
                 }
                 // Commands may come as fast as they are done, and the sessions must run in between.

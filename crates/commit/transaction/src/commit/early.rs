@@ -56,7 +56,11 @@ impl Transaction {
             return;
         }
         self.database.filtered_tables(|it| it.show_images(state, expected, &mut read_write_sets));
-        state.ask_lock_checkers(&state.holdings(&topology, &governor::Pace::default()), &topology, &mut read_write_sets);
+        state.ask_lock_checkers(
+            &state.holdings(&topology, &governor::Pace::default()),
+            &topology,
+            &mut read_write_sets,
+        );
         for (checker, read_write_set) in read_write_sets {
             let ask = |grants: &mut Grants| {
                 (!grants.expects(checker, &read_write_set)).then(|| grants.ask_early(checker, read_write_set))

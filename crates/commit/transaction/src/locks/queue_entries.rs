@@ -713,7 +713,8 @@ impl Transaction {
         let (mut unmet, mut provisional, mut upgraded) = (SmallVec::new(), Vec::new(), SmallVec::new());
         self.go_through(|State { queue_entries: entries, .. }, pace| {
             let is_unmet = |entry: &QueueEntry| entry.hold.is_none() || entry.awaits_upgrade();
-            let asked = pace.over(&entries.asked).filter(|key| entries.by_key.get(*key).is_some_and(is_unmet));
+            let asked =
+                pace.over(&entries.asked).filter(|key| entries.by_key.get(*key).is_some_and(is_unmet));
             unmet.extend(asked.cloned());
             if entries.held() > entries.locks || entries.has_upgraded {
                 for grant @ (_, key) in pace.over(&entries.granted) {
@@ -869,7 +870,8 @@ impl Transaction {
     /// The same for any number of keys.
     fn leave_in_slices(&self, keys: &[Key], is_unwanted: impl Fn(&QueueEntry) -> bool) {
         let mut left = Left::new();
-        self.in_slices(keys).for_each(|key| self.state().queue_entries.remove_if(key, &is_unwanted, &mut left));
+        self.in_slices(keys)
+            .for_each(|key| self.state().queue_entries.remove_if(key, &is_unwanted, &mut left));
         if self.has_to_name(&mut self.state(), &left) {
             self.release(self.id(), left, || self.give_way());
         }

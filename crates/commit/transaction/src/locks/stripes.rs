@@ -24,8 +24,7 @@ impl Transaction {
 
     /// Joins the queue of each of these `stripes` that it does not hold. It asks for the grant when it gets there.
     pub(super) fn queue_at_stripes(&self, stripes: &[Key], mode: QueueMode) {
-        let (topology, wanted) =
-            (self.database.topology(), self.still_to_request(stripes, mode, false));
+        let (topology, wanted) = (self.database.topology(), self.still_to_request(stripes, mode, false));
         self.leave_other_queues(&mut self.state(), &wanted);
         for key in wanted {
             let Some(owner) = topology.checkers.get(key).1 else { continue };

@@ -228,7 +228,11 @@ impl State {
     }
 
     /// One for each base and checker.
-    pub(super) fn earlier_read_write_sets(&self, topology: &Topology, pace: &Pace) -> Vec<(NodeId, ReadWriteSet)> {
+    pub(super) fn earlier_read_write_sets(
+        &self,
+        topology: &Topology,
+        pace: &Pace,
+    ) -> Vec<(NodeId, ReadWriteSet)> {
         let (mut read_write_sets, mut previous) = (Vec::new(), Base::default());
         for &base in &self.statements.bases {
             let locked = self.queue_entries.rows_to_write(previous.reliances..base.reliances);
@@ -484,7 +488,8 @@ impl Transaction {
         'asking: loop {
             let topology = self.database.assigned_topology().await?;
             let to = self.working_snapshot().await?;
-            let mut read_write_sets = self.go_through(|state, pace| state.earlier_read_write_sets(&topology, pace));
+            let mut read_write_sets =
+                self.go_through(|state, pace| state.earlier_read_write_sets(&topology, pace));
             read_write_sets.iter_mut().for_each(|(_, read_write_set)| narrow(read_write_set));
             while !read_write_sets.is_empty() {
                 let some = read_write_sets.split_off(read_write_sets.len().saturating_sub(ASKED_AT_ONCE));

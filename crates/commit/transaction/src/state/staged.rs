@@ -226,7 +226,8 @@ impl Transaction {
         }
         let topology = self.database.assigned_topology().await?;
         let known = KnownChanges { keys: changed(), ..KnownChanges::default() };
-        let mut read_write_sets = self.go_through(|state, pace| state.earlier_read_write_sets(&topology, pace));
+        let mut read_write_sets =
+            self.go_through(|state, pace| state.earlier_read_write_sets(&topology, pace));
         read_write_sets.iter_mut().try_for_each(|(_, it)| known.settle(it)).map_err(|_| Error::SchemaChanged)
     }
 
@@ -251,7 +252,8 @@ impl Transaction {
             let topology = self.database.assigned_topology().await?;
             let validated = validation.covers_reads();
             let unsettled = |state: &State, pace: &Pace| {
-                let mut read_write_sets = state.earlier_read_write_sets(&topology, &governor::Pace::default());
+                let mut read_write_sets =
+                    state.earlier_read_write_sets(&topology, &governor::Pace::default());
                 read_write_sets.extend(state.read_write_sets_with(
                     &Expected::default(),
                     &topology,

@@ -78,8 +78,8 @@ impl Transaction {
     /// As [`State::undo_statement`], for a statement of any size.
     pub(crate) fn undo_statement(&self) {
         if !self.state().is_between_statements {
-            let (writes, locks) =
-                self.go_through(|state, _| (state.statement_writes, state.queue_entries.start_of_statement()));
+            let (writes, locks) = self
+                .go_through(|state, _| (state.statement_writes, state.queue_entries.start_of_statement()));
             self.undo_most_writes(writes, |_, _| {});
             self.stop_relying_on_most(locks);
         }

@@ -36,7 +36,8 @@ impl Transaction {
         if self.isolation() != Isolation::ReadCommitted {
             self.compare_reads(snapshot, to).await?;
         }
-        let mut read_write_sets = self.go_through(|state, pace| state.earlier_read_write_sets(&topology, pace));
+        let mut read_write_sets =
+            self.go_through(|state, pace| state.earlier_read_write_sets(&topology, pace));
         read_write_sets.iter_mut().for_each(|(_, read_write_set)| keep_only(read_write_set, is_users));
         self.compare_rows(&read_write_sets, to).await?;
         self.confirm_part_of_earlier_statements(|read_write_set| {
