@@ -59,6 +59,7 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 - [The order of deltas](the-order-of-deltas.md): a lock before a draw, and what `SKIP LOCKED` found absent
 - [Waiters that held up their row](waiters-that-held-up-their-row.md): a wrong forecast made a hot row ten times as slow
 - [Groups on a hot row](groups-on-a-hot-row.md): whole transactions share one turn and one commit
+- [Long turns](long-turns.md): naming them, telling busy from dead, and those that remain
 - [What the shortcuts earn](what-the-shortcuts-earn.md): groups, head starts and ids drawn ahead, each beside its repair in 0.5.1
 - [A writer until its outcome](a-writer-until-its-outcome.md): how `pg_locks` accounts for a commit that has lost its session or its gateway
 - [Other queues of a checkout](other-queues-of-a-checkout.md): dry sequences, exclusion constraints, partial losers, and why an update is no delta
