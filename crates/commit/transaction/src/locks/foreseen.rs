@@ -31,7 +31,7 @@ impl Transaction {
         {
             return false;
         }
-        let wanted = self.state().still_to_request(keys, mode, false);
+        let wanted = self.still_to_request(keys, mode, false);
         let Some(keys) = by_partition(&wanted, &topology).next() else { return false };
         let Some(checker) = topology.checkers.get(keys[0]).1.map(|owner| owner.node) else { return false };
         if !self.database.backlog(checker, Backlog::try_admit) {
