@@ -9,11 +9,13 @@ pub(crate) mod buffer;
 pub(crate) mod change_list;
 pub(crate) mod copies;
 pub(crate) mod departures;
+pub(crate) mod fetched;
 mod few_rows;
 mod following;
 pub(crate) mod found_rows;
 pub(crate) mod gaps;
 pub(crate) mod head_start;
+mod held_by_others;
 mod left_behind;
 mod long_holders;
 mod merge;
@@ -50,7 +52,9 @@ use crate::read::inflow::SharedInflow;
 use crate::read::lookups::STORAGE_IS_SLOW;
 use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
+use crate::state::fetched::Fetched;
 use crate::state::gaps::Gaps;
+use crate::state::held_by_others::HeldByOthers;
 use crate::state::left_behind::LeftBehind;
 use crate::state::past::Past;
 use crate::state::precision::Selection;
@@ -158,8 +162,10 @@ pub(crate) struct State {
     reads_patiently: bool,
     /// Of the rows that such a statement has read.
     row_sizes: RowSizes,
+    fetched: Fetched,
     pub reads: ReadSet,
     searches: Searches,
+    held_by_others: HeldByOthers,
     gaps: Gaps,
     retraction: Option<Box<Retraction>>,
     /// See [`Error::Doomed`].
@@ -204,6 +210,9 @@ impl State {
     }
 
     pub fn note(&mut self, reading: Reading, target: impl FnOnce() -> Target) {
+        if !matches!(reading, Reading::Schema) {
+            self.fetched.note(self.snapshot.epoch());
+        }
         if self.redefined.is_empty() {
             self.note_as_asked(reading, target);
         } else if let Some(target) = self.note_if_redefined(reading, target()) {
@@ -272,7 +281,7 @@ impl State {
             ($($field:ident),*) => { $(std::mem::swap(&mut self.$field, &mut other.$field);)* };
         }
         swap_back!(membership, permit, class, trace, predictor, intentions, waited, inflow, exchanges);
-        swap_back!(was_held_back, statement_is_writing, reads_patiently, has_made_savepoint);
+        swap_back!(was_held_back, statement_is_writing, reads_patiently, has_made_savepoint, fetched);
         self.predictor.forget_lesson();
     }
 
@@ -304,7 +313,9 @@ impl State {
         let (writes, reads) = (self.statement_writes, self.statement_reads);
         let locks = self.queue_entries.start_of_statement();
         self.undo_unseen(Savepoint { writes, reads, locks, ..Savepoint::default() });
+        self.fetched.forget();
         self.searches.undo_statement();
+        self.held_by_others.undo_statement();
         self.predictor.undo_statement();
         // The next run may keep to the rows that this one has found.
         if self.statements.found.is_none() && self.statements.first_run.is_none() {
@@ -328,6 +339,7 @@ impl State {
     fn undo_unseen(&mut self, start: Savepoint) {
         self.reads.forget_since(start.reads);
         self.writes.undo_to(start.writes);
+        self.held_by_others.undo_to(start.writes);
         self.statements.undo_to(start);
     }
 
@@ -537,7 +549,9 @@ impl Transaction {
         (state.statement_reads, state.statement_writes) = (state.reads.mark(), state.writes.mark());
         state.is_between_statements = false;
         self.unpark_permit(&mut state);
+        state.fetched.forget();
         state.searches.begin_statement();
+        state.held_by_others.begin_statement();
         state.left_behind.begin_statement();
         state.short_read = Some(ShortRead::begin(self.database.now()));
         state.has_outgrown_short_read = false;
@@ -603,6 +617,7 @@ impl Transaction {
         (state.short_read, state.has_outgrown_short_read) = (None, false);
         state.membership.end_statement();
         state.is_between_statements = true;
+        state.fetched.forget();
         self.park_permit(&mut state);
         state.take_retraction_back();
         state.statement_is_writing = false;
@@ -705,6 +720,7 @@ impl Transaction {
         // Writes from before the savepoint have been undone, so the rest must not commit.
         state.is_doomed |= savepoint.writes > state.writes.mark();
         state.unfold_reads_since(savepoint.writes);
+        state.held_by_others.undo_to(savepoint.writes);
         drop(state);
         // That the delta was allowed told the client something about the counter.
         let note_counted =
@@ -1140,6 +1156,7 @@ impl Transaction {
     pub fn add(&self, key: Key, additions: &[Addition]) -> Result<()> {
         let mut state = self.state();
         assert_ne!(state.isolation, Isolation::ReadCommitted, "a delta to {key:?} could fail at commit");
+        state.require_no_old_rows()?;
         let snapshot = state.snapshot().expect("the row has been read");
         let row_bytes = state.row_sizes.bytes_of(&key);
         let counted = (!state.counted.is_empty()).then(|| key.clone());
