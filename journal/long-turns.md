@@ -65,6 +65,8 @@ And the first version let go of the state between two slices. The confirmation o
 | gateway's thread | Encoding a huge check or entry | 80 to 220 ms |
 | gateway's thread | `release_free_memory`, in the report | 60 to 290 ms |
 | gateway's thread | Gathering a statement's keys (`lock_first`), and freeing its changes | 50 to 70 ms |
+| gateway's thread | Growing the list of writes to undo, which copies it | 50 to 90 ms. The longest turn of a session in a later run, 172 ms, was not sampled |
+| gateway's thread | For 2,000 partitions: `flaws` in each change of the family, `Difference::add`, and `truncate` | 60 to 110, 100 to 130, and 220 ms |
 | router | Merging a huge entry | 130 ms |
 | storage | Looking ahead in a huge epoch | 50 to 70 ms |
 
