@@ -15,7 +15,7 @@ All lengths here are processor time on a machine whose load was two to three tim
 | option | cost | verdict |
 |---|---|---|
 | Read the thread's processor time before and after each turn | 2 × 575 ns | Needless |
-| Read the wall clock twice, and the processor time only after a long turn, against a reading that is at most 10 ms old | 2 × 28 ns for a turn. The driver already made that reading | Chosen. A turn may seem up to 10 ms shorter than it was, and never longer |
+| Read the wall clock twice, and the processor time only after a long turn, against a reading that is at most 10 ms old | 2 × 28 ns for a turn, and 575 ns in each 10 ms | Chosen. A turn may seem up to 10 ms shorter than it was, and never longer |
 | Tokio's hooks around each poll | | They need an unstable flag, and give no name |
 
 The costs are those of `clock_gettime` in a loop of a million calls, three times, within 1%. No benchmark of the whole system was run.

@@ -2,6 +2,7 @@
 
 use crate::alarm::Alarm;
 use crate::connection::{Caller, GREETING_TIME, Hello, Offer};
+use crate::lateness::RunQueue;
 use crate::link::{Event, Network};
 use crate::listener::{listen, register};
 use crate::mailbox::Mailbox;
@@ -34,6 +35,8 @@ const PARTING_ROUND_TRIPS: u32 = 4;
 const STALL_TIME: Duration = timing::JITTER;
 /// How long it then listens first. The whole machine may have stalled, its switch too.
 const RECOVERY_TIME: Duration = Duration::from_millis(2);
+/// The thread's processor time takes a system call to read, so that is not done in every turn.
+const ACCOUNTING_INTERVAL: Duration = timing::JITTER;
 
 /// A node's place on the network.
 pub struct Endpoint {
@@ -149,6 +152,8 @@ async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fa
         started: *endpoint.started.get_or_init(Instant::now),
         due: Time::NEVER,
         recovered: Time::ZERO,
+        next_accounting: Time::ZERO,
+        run_queue: RunQueue::of_this_thread(),
         stand_in: endpoint.stand_in,
         stop_by: None,
     };
@@ -177,6 +182,8 @@ struct Driver<N> {
     /// When the node wants its next turn.
     due: Time,
     recovered: Time,
+    next_accounting: Time,
+    run_queue: RunQueue,
     stand_in: Option<Arc<StandIn>>,
     /// Set once an operator has asked for the process to end.
     stop_by: Option<Time>,
@@ -191,7 +198,11 @@ impl<N: Node> Driver<N> {
         self.network.tasks.run_ready(task);
         self.context.now = Time::ZERO + self.started.elapsed();
         crate::stalls::note(self.context.now - self.due);
-        self.context.processor_time = crate::turns::recent_processor_time();
+        if self.context.now >= self.next_accounting {
+            self.next_accounting = self.context.now + ACCOUNTING_INTERVAL;
+            self.context.processor_time = crate::turns::processor_time();
+            self.context.processor_wait = self.run_queue.time_waited();
+        }
         // After a stall, what arrived during it is read before any peer is judged silent.
         if self.context.now - std::mem::replace(&mut self.due, Time::NEVER) > STALL_TIME {
             self.recovered = self.context.now + RECOVERY_TIME;

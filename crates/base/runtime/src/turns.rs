@@ -71,11 +71,6 @@ fn is_news(length: Duration, now: Instant) -> bool {
     is_news
 }
 
-/// The thread's processor time, as of the beginning of this turn or a few milliseconds before.
-pub(crate) fn recent_processor_time() -> Duration {
-    READING.get().map_or(Duration::ZERO, |(_, used)| used)
-}
-
 #[inline]
 fn reading(now: Instant) -> (Instant, Duration) {
     READING.get().filter(|(read_at, _)| now - *read_at < READING_INTERVAL).unwrap_or_else(|| {
@@ -90,10 +85,10 @@ pub(crate) fn processor_time() -> Duration {
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
+mod tests {
     use super::*;
 
-    pub fn compute_for(time: Duration) {
+    fn compute_for(time: Duration) {
         let end = processor_time() + time;
         while processor_time() < end {}
     }
