@@ -221,6 +221,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A found index passed a swap of its column](a-found-index-passed-a-swap-of-its-column.md)
 - [A founder that had flushed nothing vouched for a range that it was joining](an-unflushed-founder-vouched-as-a-joiner.md)
 - [A frame's offset could not read an outer column](a-frames-offset-could-not-read-an-outer-column.md)
+- [A frozen checker was not replaced for 10 s for each million locks](a-frozen-checker-with-many-locks-was-not-replaced.md)
 - [A frozen or dead switch stopped all commits](a-switch-stopped-all-commits.md)
 - [A full disk refused a DELETE](a-full-disk-refused-a-delete.md)
 - [A full gateway dropped its listeners](a-full-gateway-dropped-its-listeners.md)
@@ -260,6 +261,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A large DELETE was refused by full disks](a-large-delete-was-refused-by-full-disks.md)
 - [A large insert met its memory limit sooner](a-large-insert-met-its-memory-limit-sooner.md)
 - [A large load was checked against keys that were off](a-load-ignored-that-keys-were-off.md)
+- [A large statement stopped its thread's other sessions, and cost them their locks](a-large-statement-took-a-bystanders-lock.md)
 - [A large write came as its net effect](a-large-write-came-as-its-net-effect.md)
 - [A large write failed for the memory of its locks](a-write-fails-for-its-locks.md)
 - [A late error waited for its locks to be freed](an-error-waited-for-its-locks-to-be-freed.md)
