@@ -253,9 +253,6 @@ impl Session {
         if has_new_catalog {
             self.context.services.untidy.raise();
         }
-        if let Some(open) = &self.open {
-            open.transaction.free_many_writes().await;
-        }
         self.context.activity.relations.end_transaction();
         self.end();
         if self.is_listening() {
