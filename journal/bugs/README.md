@@ -799,6 +799,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [An index had an invented operator class](an-index-had-an-invented-operator-class.md)
 - [An index kept its old entries when its meaning changed](an-index-whose-meaning-changed.md)
 - [An index kept the time at which it was made](an-index-kept-the-time-at-which-it-was-made.md)
+- [An index missed a change of a search configuration that a standard body named](an-index-missed-a-configuration-in-a-standard-body.md)
 - [An index missed a concurrent change of what its function used](an-index-missed-what-its-body-named.md)
 - [An index on a safe cast missed a new label](an-index-on-a-safe-cast-missed-a-label.md)
 - [An index printed values in another style than its reader](an-index-printed-in-another-style.md)
