@@ -365,7 +365,7 @@ impl Conversation<'_> {
                 socket.parameter_types(types);
                 socket.describe(columns.zip(Some(&Formats::default())));
             }
-            Request::Describe(Target::Portal(name)) => socket.describe(session.describe_portal(name)?),
+            Request::Describe(Target::Portal(name)) => session.describe_portal(name, socket)?,
             Request::Execute { portal, max_rows } => {
                 worker.counters.statements.update(|count| count + 1);
                 let (sync_follows, started) = (socket.peek() == Some(frontend::SYNC), Instant::now());

@@ -7,6 +7,7 @@ mod advisory;
 mod alarm;
 mod control;
 mod copy;
+mod draft;
 mod engine;
 mod exchange;
 mod group;
@@ -56,6 +57,7 @@ use types::{Error, Result, Text, Type, Value, code};
 
 use self::alarm::Alarm;
 use self::control::Open;
+use self::draft::{Counts, Draft, SentParameters, have_same_shape};
 pub use self::engine::Engine;
 pub use self::exchange::{Exchange, Exchangeable};
 use self::literals::{Labels, Literals, plan_once};
@@ -88,6 +90,7 @@ pub struct Session {
     /// That of the checkers when its latest transaction began.
     first_generation: protocol::Generation,
     prepared: HashMap<Text, Rc<Prepared>>,
+    counts: Counts,
     portals: Vec<Portal>,
     /// A Query message with several statements is being run. They count as a transaction block.
     is_in_script: bool,
@@ -150,12 +153,32 @@ pub(crate) struct Prepared {
     literal_types: Vec<Type>,
     /// For a portal's own copy: how things were at its Bind, if they may no longer be so.
     bound: Option<Box<portal::Bound>>,
+    /// Present while it may yet be analyzed again. It is then not shared.
+    draft: Option<Rc<Draft>>,
 }
 
 impl Prepared {
+    /// One of which nothing has been worked out.
+    fn new(statement: Option<Rc<Statement>>, parameters: Vec<Type>) -> Prepared {
+        let (columns, literals, labels, domain_inputs, is_deferred, literal_types, bound, draft) =
+            Default::default();
+        Prepared {
+            statement,
+            parameters,
+            columns,
+            literals,
+            labels,
+            domain_inputs,
+            is_deferred,
+            literal_types,
+            bound,
+            draft,
+        }
+    }
+
     /// One copy for all of a thread's sessions stays in the processor's cache.
     fn shared(self) -> Rc<Prepared> {
-        let is_private = self.is_deferred || self.literals.borrow().is_some();
+        let is_private = self.is_deferred || self.draft.is_some() || self.literals.borrow().is_some();
         let Some(statement) = self.statement.clone().filter(|_| !is_private) else {
             return Rc::new(self);
         };
@@ -211,17 +234,8 @@ impl Prepared {
 
     /// Fails if the statement's result no longer has the columns that the client was told of.
     fn check_columns(&self, columns: Option<&Rc<[OutputColumn]>>) -> Result<()> {
-        fn shape(column: &OutputColumn) -> (&str, Type, i32) {
-            (&column.name, column.ty, column.modifier)
-        }
-        let is_same = match (&self.columns, columns) {
-            (Some(told), Some(columns)) => {
-                Rc::ptr_eq(told, columns) || told.iter().map(shape).eq(columns.iter().map(shape))
-            }
-            (told, columns) => told.is_none() && columns.is_none(),
-        };
         // asyncpg, JDBC and Rails know by the routine's name that they should prepare the statement again.
-        is_same.then_some(()).ok_or_else(|| {
+        have_same_shape(self.columns.as_ref(), columns).then_some(()).ok_or_else(|| {
             Error::new(code::FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
                 .with_routine("RevalidateCachedQuery")
         })
@@ -263,6 +277,7 @@ impl Session {
             has_left_level: false,
             first_generation: Default::default(),
             prepared,
+            counts: Counts::default(),
             portals,
             is_in_script: false,
             script_time: None,
@@ -343,6 +358,8 @@ impl Session {
         if !self.is_listening() {
             self.note_ready();
         }
+        self.counts.requests += 1;
+        self.counts.rests += u64::from(self.status == Status::Idle);
         self.context.forget_effects();
         self.context.activity.await_client(self.status, self.context.services.host.now_micros());
     }
@@ -551,17 +568,7 @@ impl Session {
     ) -> Outcome<()> {
         statement.iter().try_for_each(|statement| self.check_not_failed(statement))?;
         check_room(self.prepared.len(), "prepared statements")?;
-        let mut prepared = Prepared {
-            statement,
-            parameters,
-            columns: None,
-            literals: RefCell::default(),
-            labels: RefCell::default(),
-            domain_inputs: Vec::new(),
-            is_deferred: false,
-            literal_types: Vec::new(),
-            bound: None,
-        };
+        let mut prepared = Prepared::new(statement, parameters);
         // A statement that others on this thread have just planned is known to be sound. It then needs no
         // snapshot until it is used, which saves the round trip to get one.
         prepared.is_deferred = may_defer
@@ -573,7 +580,7 @@ impl Session {
                 .is_some_and(|it| {
                     it.time_literals == TimeLiterals::None && (name.is_empty() || it.labels.is_empty())
                 });
-        let prepared = if prepared.is_deferred { Rc::new(prepared) } else { self.analyze(&prepared).await? };
+        let prepared = if prepared.is_deferred { Rc::new(prepared) } else { self.make_draft(&prepared).await? };
         if self.prepared.contains_key(name) {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(Error::new(code::DUPLICATE_PREPARED_STATEMENT, message).into());
@@ -582,8 +589,14 @@ impl Session {
         Ok(())
     }
 
+    /// The first analysis of a statement.
+    async fn make_draft(&mut self, prepared: &Prepared) -> Outcome<Rc<Prepared>> {
+        let analyzed = self.analyze(prepared).await?;
+        Ok(Prepared { draft: self.draft_of(&analyzed, &prepared.parameters), ..analyzed }.shared())
+    }
+
     /// Works out the types of a statement's parameters and of its result, as things now stand.
-    async fn analyze(&mut self, prepared: &Prepared) -> Outcome<Rc<Prepared>> {
+    async fn analyze(&mut self, prepared: &Prepared) -> Outcome<Prepared> {
         let (mut parameters, mut columns, mut literals) = (prepared.parameters.clone(), None, None);
         let (mut labels, mut domain_inputs) = (None, Vec::new());
         if let Some(statement) = &prepared.statement {
@@ -605,25 +618,21 @@ impl Session {
             columns = self.result_columns(statement, columns);
         }
         Ok(Prepared {
-            statement: prepared.statement.clone(),
-            parameters,
             columns,
             literals: RefCell::new(literals),
             labels: RefCell::new(labels),
             domain_inputs,
-            is_deferred: false,
-            literal_types: Vec::new(),
-            bound: None,
-        }
-        .shared())
+            ..Prepared::new(prepared.statement.clone(), parameters)
+        })
     }
 
     async fn planned(&mut self, name: &str) -> Outcome<Rc<Prepared>> {
+        self.finalize(name);
         let prepared = self.find_prepared(name)?.clone();
         if !prepared.is_deferred {
             return Ok(prepared);
         }
-        let planned = Box::pin(self.analyze(&prepared)).await?;
+        let planned = Box::pin(self.make_draft(&prepared)).await?;
         self.prepared.insert(name.into(), planned.clone());
         Ok(planned)
     }
@@ -644,22 +653,19 @@ impl Session {
     /// The statement that a Bind names, with a catalog that is new enough to read its parameters.
     async fn bindable(&mut self, name: &str) -> Outcome<Rc<Prepared>> {
         let prepared = self.planned(name).await?;
-        let Some(statement) = prepared.statement.as_ref().filter(|_| self.status != Status::Failed) else {
-            return Ok(prepared);
-        };
-        if prepared.parameters.iter().any(|&ty| is_in_catalog(ty)) {
-            Box::pin(self.preview_catalog()).await?;
-        }
-        match statement.syntax {
-            // What these name may have been made anew, with other columns.
-            Syntax::ExecuteStmt(_) | Syntax::FetchStmt(_) => Box::pin(self.analyze(&prepared)).await,
-            _ => Ok(prepared),
+        match self.status {
+            Status::Failed => Ok(prepared),
+            _ if prepared.borrows_columns() => {
+                let prepared = self.brought_up_to_date(prepared, false).await?;
+                Box::pin(self.make_draft(&prepared)).await
+            }
+            _ => self.brought_up_to_date(prepared, false).await,
         }
     }
 
     fn find_prepared(&self, name: &str) -> Result<&Rc<Prepared>> {
         let missing = || format!("prepared statement \"{name}\" does not exist");
-        self.prepared.get(name).ok_or_else(|| Error::new(code::INVALID_SQL_STATEMENT_NAME, missing()))
+        self.prepared.get(name).map(Prepared::latest).ok_or_else(|| Error::new(code::INVALID_SQL_STATEMENT_NAME, missing()))
     }
 
     pub async fn describe_statement(&mut self, name: &str) -> Result<(&[Type], Option<&[OutputColumn]>)> {
@@ -667,6 +673,7 @@ impl Session {
         let valid = self.revalidate(name).await;
         self.conclude(valid)?;
         let prepared = self.find_prepared(name)?;
+        prepared.note_telling(&self.counts);
         Ok((&prepared.parameters, prepared.columns.as_deref()))
     }
 
@@ -683,14 +690,6 @@ impl Session {
     /// Whether it has tried to commit any writes since this was last asked.
     pub fn take_news_of_commit(&mut self) -> bool {
         std::mem::take(&mut self.has_tried_commit)
-    }
-
-    pub fn describe_portal(&self, name: &str) -> Result<Option<(&[OutputColumn], &Formats)>> {
-        let portal = &self.portals[self.find_portal(name)?];
-        if portal.prepared.columns.is_some() {
-            self.require_not_failed()?;
-        }
-        Ok(portal.prepared.columns.as_deref().map(|columns| (columns, &portal.formats)))
     }
 
     pub async fn bind(
@@ -738,7 +737,8 @@ impl Session {
         if prepared.columns.as_ref().is_some_and(|columns| !result_formats.fit(columns.len())) {
             return Err(wrong_formats());
         }
-        self.add_portal(portal, prepared, result_formats, Progress::Bound(Rc::new(values)), false);
+        let sent = SentParameters::of(parameters, parameter_formats, &prepared);
+        self.add_portal(portal, prepared, result_formats, Progress::Bound(Rc::new(values)), false).sent = sent;
         self.note_bind();
         Ok(())
     }

@@ -442,7 +442,7 @@ fn a_replay_leaves_each_portal_where_it_was() {
         for name in ["paused", "ahead"] {
             session.execute(name, 0, false, &mut out).await.unwrap();
         }
-        assert!(session.describe_portal("closed").is_err());
+        assert!(session.describe_portal("closed", &mut out).is_err());
     });
     assert_eq!(
         out.lines.join("; "),

@@ -180,7 +180,7 @@ async fn answer(session: &mut Session, request: &Request, output: &mut Output) -
                 return session.exchange(&target, &exchange, output).await;
             }
             session.bind("", name, &exchange.parameters, &Formats::default(), Formats::default()).await?;
-            output.describe(session.describe_portal("")?);
+            session.describe_portal("", output)?;
             session.execute("", 0, true, output).await?;
         }
     }

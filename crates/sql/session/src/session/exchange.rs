@@ -62,8 +62,12 @@ impl Exchangeable {
 
 impl Session {
     #[inline]
-    pub fn exchangeable(&self, name: &str) -> Option<Exchangeable> {
-        let prepared = self.prepared.get(name)?;
+    pub fn exchangeable(&mut self, name: &str) -> Option<Exchangeable> {
+        let mut prepared = self.prepared.get(name)?;
+        if prepared.draft.is_some() {
+            self.finalize(name);
+            prepared = self.prepared.get(name)?;
+        }
         let syntax = &prepared.statement.as_ref()?.syntax;
         let suits = is_planned_whole(syntax) || matches!(syntax, Syntax::TransactionStmt(_));
         suits.then(|| Exchangeable(prepared.clone()))
@@ -100,10 +104,10 @@ impl Session {
         }
     }
 
-    /// Whether the exchange is part of something larger, needs a catalog to be bound, or is wrong in some way.
+    /// Whether the exchange is part of something larger, needs a catalog to be bound, may have to be bound again, or is wrong in some way.
     fn needs_portal(&self, target: &Exchangeable, exchange: &Exchange) -> bool {
         use ast::TransactionStmtKind::*;
-        let Prepared { parameters, columns, is_deferred, .. } = &*target.0;
+        let Prepared { parameters, columns, is_deferred, draft, .. } = &*target.0;
         let is_plain = match &target.statement().syntax {
             Syntax::TransactionStmt(control) => {
                 !control.chain
@@ -117,6 +121,7 @@ impl Session {
         !is_plain
             || !self.context.settings().lowers
             || *is_deferred
+            || draft.is_some()
             || self.status == Status::Failed
             || self.history.is_some()
             || self.portals.iter().any(|portal| !portal.name.is_empty())
@@ -188,6 +193,9 @@ impl Session {
         if !is_query || !self.may_read_singly() || prepared.literals.borrow().is_some() {
             return None;
         }
+        if prepared.draft.is_some() && !prepared.is_from_earlier_transaction(&self.counts) {
+            return None;
+        }
         let plan = self.begin_single_read(statement, &prepared.parameters)?;
         let (program, columns) = (&plan.program, plan.program.columns.as_ref()?);
         let is_as_told = match prepared.is_deferred {
@@ -205,6 +213,7 @@ impl Session {
         let values =
             self.read_parameters(&exchange.parameters, &program.parameters, &exchange.parameter_formats);
         let values = values.ok()?;
+        prepared.note_run(&self.counts);
         self.context.activity.begin_statement(statement.shown.get().cloned());
         Some((plan, values))
     }
@@ -234,15 +243,10 @@ impl Session {
     /// The statement has now been planned at a snapshot, which fixes the types of its parameters and of its result.
     fn settle_deferred(&mut self, name: &str, deferred: &Prepared, SinglePlan { program, .. }: &SinglePlan) {
         let settled = Prepared {
-            statement: deferred.statement.clone(),
-            parameters: program.parameters.clone(),
             columns: program.columns.clone(),
-            literals: Default::default(),
             labels: super::Labels::of(program, &self.context).into(),
             domain_inputs: program.domain_inputs.clone(),
-            is_deferred: false,
-            literal_types: Vec::new(),
-            bound: None,
+            ..Prepared::new(deferred.statement.clone(), program.parameters.clone())
         };
         self.prepared.insert(name.into(), settled.shared());
     }
@@ -252,7 +256,7 @@ impl Session {
         self.bind_portal("", statement, parameters, parameter_formats, result_formats.clone()).await?;
         client.bound();
         if *describes {
-            client.describe(self.describe_portal("")?);
+            self.describe_portal("", client)?;
         }
         let done: Outcome<()> = self.run_portal("", 0, true, client).await;
         self.conclude_at_pace(done).await?;

@@ -6,16 +6,17 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use context::Context;
-use context::failure::Outcome;
+use context::failure::{Failure, Outcome};
 use context::settings::Settings;
 use parser::{Syntax, ast, refuse};
 use planner::plan::Program;
 use transaction::Past;
 use types::{Error, Result, Text, Value, code};
 
+use super::draft::SentParameters;
 use super::overtaken::Overtaken;
 use super::rest::Rest;
-use super::run::{is_planned_whole, only_names_statements};
+use super::run::{MOST_PLANS, is_planned_whole, only_names_statements};
 use super::sink::Sink;
 use super::{Call, Prepared, Session, Statement, check_room};
 use crate::{Client, Completion, Formats};
@@ -26,6 +27,10 @@ pub struct Portal {
     pub bound: Bound,
     pub formats: Formats,
     pub progress: Progress,
+    /// Present if its parameters may have to be read again.
+    pub sent: Option<Rc<SentParameters>>,
+    /// Where the answer to its latest Describe is in the output.
+    pub described_at: Option<std::ops::Range<u64>>,
     /// Present until `log_statement` has had its line. By then its query may have been run ahead.
     pub parameters_to_log: Option<Rc<Vec<Value>>>,
     /// Its transaction has gone on to write while its query had to wait for its Execute.
@@ -65,7 +70,7 @@ pub enum Progress {
 /// What PostgreSQL settles at a portal's Bind, where it plans the statement.
 #[derive(Clone)]
 pub struct Bound {
-    settings: Rc<Settings>,
+    pub settings: Rc<Settings>,
     /// Those that the statement used before its transaction could first change the schema. Empty until then.
     tables: Vec<catalog::Oid>,
     /// Such as `CREATE TABLE AS`. It looks names up at its Bind too, but has the policies of the role that executes it.
@@ -103,7 +108,7 @@ impl Bound {
     }
 }
 
-fn with_settings<T>(context: &Context, settings: Rc<Settings>, work: impl FnOnce() -> T) -> T {
+pub fn with_settings<T>(context: &Context, settings: Rc<Settings>, work: impl FnOnce() -> T) -> T {
     let present = std::mem::replace(&mut context.state.borrow_mut().settings, settings);
     let done = work();
     context.state.borrow_mut().settings = present;
@@ -173,6 +178,8 @@ impl HeldCursors {
                 Progress::Fetching(rest, completion) => Progress::Fetching(rest.copy_of_held(), *completion),
                 _ => Progress::Spent,
             },
+            sent: None,
+            described_at: None,
             overtaken: None,
             tables: Vec::new(),
             ..*portal
@@ -214,7 +221,7 @@ impl Session {
         formats: Formats,
         progress: Progress,
         held: bool,
-    ) {
+    ) -> &mut Portal {
         let (name, savepoints) = (name.into(), self.savepoints());
         let is_utility = prepared.statement.as_deref().is_some_and(|it| !is_planned_whole(&it.syntax));
         let is_logged = self.context.settings().logged != context::settings::Logged::Nothing;
@@ -229,6 +236,8 @@ impl Session {
             bound: Bound { settings: self.context.settings().clone(), tables: Vec::new(), is_utility },
             formats,
             progress,
+            sent: None,
+            described_at: None,
             overtaken: None,
             held,
             committed: false,
@@ -236,6 +245,7 @@ impl Session {
             tables: Vec::new(),
             savepoints,
         });
+        self.portals.last_mut().expect("it has been added")
     }
 
     /// To be called before a change of schema, after which a name in a bound statement may mean another table.
@@ -322,22 +332,30 @@ impl Session {
     ) -> Outcome<()> {
         self.load_names_for(name).await?;
         let place = self.find_portal(name)?;
-        let prepared = self.portals[place].as_bound(&self.context);
-        let statement = prepared.statement.as_ref().expect("an empty query is never run");
+        let mut prepared = self.portals[place].as_bound(&self.context);
+        let statement = &prepared.statement.clone().expect("an empty query is never run");
         let progress = std::mem::replace(&mut self.portals[place].progress, Progress::Running);
         let done = async {
             let most = if max_rows == 0 { u64::MAX } else { max_rows.into() };
             let (mut rest, completion) = match progress {
-                Progress::Bound(parameters) => {
+                Progress::Bound(mut parameters) => {
                     sink.past = self.past_of(place)?;
                     if max_rows > 0 {
                         (sink.kept, sink.unkept) = (Some(VecDeque::new()), most);
                         sink.wanted = matches!(statement.syntax, Syntax::SelectStmt(_)).then_some(most);
                     }
-                    let call =
-                        Call { statement, prepared: Some(&prepared), parameters: &parameters, is_last };
-                    let reads = self.context.volatile_reads.get();
-                    let completion = self.run(call, sink).await?;
+                    let (reads, mut plans) = (self.context.volatile_reads.get(), 1);
+                    prepared.note_run(&self.counts);
+                    let completion = loop {
+                        sink.mend_description(&prepared)?;
+                        let call =
+                            Call { statement, prepared: Some(&prepared), parameters: &parameters, is_last };
+                        match self.run(call, sink).await {
+                            Err(Failure::LiteralsOutdated) if plans < MOST_PLANS && sink.retract() => plans += 1,
+                            done => break done?,
+                        }
+                        (prepared, parameters) = protocol::rarely(|| self.bind_again(name, parameters, true)).await?;
+                    };
                     let Some(rows) = sink.kept.take().filter(|_| prepared.columns.is_some()) else {
                         let rest = sink.rest.take().unwrap_or_default();
                         if rest.is_paused() {
@@ -362,6 +380,10 @@ impl Session {
                 }
                 Progress::Fetching(rest, completion) => {
                     self.context.statement_time.set(self.context.services.host.now_micros());
+                    // A query that was started ahead of its Execute may have been bound again too.
+                    if sink.description.is_some() {
+                        sink.mend_description(&prepared)?;
+                    }
                     (rest, completion)
                 }
                 Progress::Running | Progress::Spent => return Err(cannot_be_run(name).into()),
@@ -420,7 +442,11 @@ impl Session {
                 .await?;
             Ok(Progress::Fetching(rest, completion))
         };
-        let done = done.await;
+        let done = done.await.map_err(|failure| match failure {
+            // That is about the portal's statement, and to read the FETCH again would not help.
+            Failure::LiteralsOutdated => transaction::Error::SchemaChanged.into(),
+            failure => failure,
+        });
         self.put_back(name, done).map(|()| count)
     }
 

@@ -5,6 +5,7 @@
 //! But if none of the answers has left the gateway, they are taken back, and the client is given the new ones.
 //!
 //! The transaction's portals end with it. The new one gets its own, from the same Bind, Execute and Close messages.
+//! What a Parse or a Bind has worked out is [worked out again](super::draft).
 //! The cursors of earlier transactions are put back where it had found them.
 
 use std::ops::Range;
@@ -13,16 +14,19 @@ use std::rc::Rc;
 use context::Mark;
 use context::failure::{Failure, Outcome};
 use parser::Syntax;
+use planner::plan::Program;
 use protocol::HashMap;
 use types::{Text, Value, code};
 
+use super::draft::{Description, SentParameters};
 use super::portal::{Execute, HeldCursors, Portal, Progress};
+use super::rest::Rest;
 use super::routines::Part;
 use super::run::{can_repeat, only_names_statements};
 use super::sink::Sink;
 use super::statement::Statement;
 use super::{Prepared, Session, Status};
-use crate::{Client, Formats};
+use crate::{Client, Completion, Formats};
 
 /// A longer pipeline is not run again: its conflict goes to the client.
 const LONGEST_HISTORY: usize = 4096;
@@ -56,6 +60,7 @@ struct Binding {
     name: Text,
     /// `None` for a Close.
     bound: Option<(Rc<Prepared>, Formats, Rc<Vec<Value>>)>,
+    sent: Option<Rc<SentParameters>>,
 }
 
 impl Binding {
@@ -63,7 +68,17 @@ impl Binding {
     fn of(portal: &Portal, steps_before: usize) -> Option<Binding> {
         let Progress::Bound(parameters) = &portal.progress else { return None };
         let bound = Some((portal.prepared.clone(), portal.formats.clone(), parameters.clone()));
-        Some(Binding { steps_before, name: portal.name.clone(), bound })
+        Some(Binding { steps_before, name: portal.name.clone(), bound, sent: portal.sent.clone() })
+    }
+
+    /// The same for a procedure that has gone on to this `part`, and whose Bind is therefore past.
+    fn for_part(self, part: &Part) -> Binding {
+        let bound = self.bound.map(|(prepared, formats, _)| {
+            let (statement, Program { parameters, columns, .. }) = (prepared.statement.clone(), &*part.program);
+            let prepared = Prepared { columns: columns.clone(), ..Prepared::new(statement, parameters.clone()) };
+            (Rc::new(prepared), formats, Rc::new(part.parameters.clone()))
+        });
+        Binding { bound, sent: None, ..self }
     }
 }
 
@@ -81,6 +96,7 @@ struct Step {
     execute: Execute,
     formats: Formats,
     digest: Option<u64>,
+    description: Option<Description>,
     /// Where that is in the output. Between two steps lie the answers to Parse, Bind and Describe.
     answer: Range<u64>,
 }
@@ -123,9 +139,11 @@ impl History {
         }
     }
 
-    /// Where the first step's answer starts, and all the output from there on.
+    /// Where the first step's answer starts, or its description, and all the output from there on.
     fn take_answers_back(&self, client: &mut dyn Client) -> Option<(u64, Vec<u8>)> {
-        let start = self.steps.first()?.answer.start;
+        let Step { answer, description, .. } = self.steps.first()?;
+        let described = description.as_ref().and_then(|it| it.bytes_before_answer).map(|it| answer.start - it);
+        let start = described.filter(|&start| start >= client.sent_position()).unwrap_or(answer.start);
         Some((start, client.take_back(start)?))
     }
 
@@ -138,6 +156,7 @@ impl History {
             steps_before: self.steps.len(),
             name: portal.name.clone(),
             bound: None,
+            sent: None,
         });
     }
 }
@@ -200,11 +219,14 @@ impl Session {
             .flatten();
         let may_repeat = can_repeat(statement);
         let mut history = self.history.take().filter(|it| may_repeat && it.steps.len() < LONGEST_HISTORY);
-        let mut attempt = 0;
+        let (mut attempt, mut description) = (0, self.description_before(place, client.position()));
         let (digest, answer) = loop {
             let mut sink = Sink::new(client, formats, false);
             sink.digest = (history.is_some() && !execute.is_last).then_some(0);
-            let failure = match self.execute_portal(&name, execute, &mut sink).await {
+            sink.description = description;
+            let done = self.execute_portal(&name, execute, &mut sink).await;
+            description = sink.description.take();
+            let failure = match done {
                 Ok(()) => break (sink.digest, sink.start..sink.position()),
                 Err(failure) => failure,
             };
@@ -219,7 +241,7 @@ impl Session {
         if let Some(part) = self.open.as_mut().and_then(|open| open.last_part.take()) {
             // What came before has been committed or rolled back.
             history = binding.map(|binding| History {
-                bindings: vec![binding],
+                bindings: vec![binding.for_part(&part)],
                 first_part: Some(part.clone()),
                 ..History::new(part.mark, &self.portals)
             });
@@ -228,24 +250,45 @@ impl Session {
             if history.first_lock.is_none() && open.transaction.has_asked_for_locks() {
                 history.first_lock = Some(answer.start);
             }
-            history.steps.push(Step { portal: name, execute, formats: formats.clone(), digest, answer });
+            let formats = formats.clone();
+            history.steps.push(Step { portal: name, execute, formats, digest, description, answer });
             self.history = Some(history);
         }
         Ok(())
     }
 
     /// Does again what the messages did that came just before `step`, or else before the present one.
-    fn come_to(&mut self, step: usize, history: &mut History) {
+    async fn come_to(&mut self, step: usize, history: &mut History) -> Outcome<()> {
+        let undone = history.namings[history.namings_done..].iter().take_while(|it| it.steps_before <= step);
+        let parsed = Vec::from_iter(undone.filter_map(|naming| naming.other.clone()));
         history.name_as_at(step, &mut self.prepared);
+        for prepared in parsed {
+            if self.is_of_lost_try(prepared.latest()) {
+                self.parse_again(prepared.latest()).await?;
+            }
+        }
         let first = history.bindings.partition_point(|binding| binding.steps_before < step);
-        for Binding { name, bound, .. } in
+        for Binding { name, bound, sent, .. } in
             history.bindings[first..].iter().take_while(|it| it.steps_before == step)
         {
             self.portals.retain(|portal| portal.name != *name);
-            if let Some((prepared, formats, parameters)) = bound.clone() {
-                self.add_portal(name, prepared, formats, Progress::Bound(parameters), false);
+            let Some((prepared, formats, parameters)) = bound.clone() else { continue };
+            let may_differ = sent.is_some() || prepared.draft.is_some();
+            self.add_portal(name, prepared, formats, Progress::Bound(parameters.clone()), false).sent = sent.clone();
+            if may_differ {
+                let progress = match self.bind_again(name, parameters, false).await {
+                    Ok((_, parameters)) => Progress::Bound(parameters),
+                    // The Bind has been answered, so its error waits for the Execute.
+                    Err(failure) => {
+                        let mut rest = Rest::default();
+                        rest.fail(failure);
+                        Progress::Fetching(rest, Completion { tag: "SELECT", rows: None })
+                    }
+                };
+                self.portals.last_mut().expect("it has been added").progress = progress;
             }
         }
+        Ok(())
     }
 
     pub(super) async fn commit_pipeline(&mut self, client: &mut dyn Client) -> Outcome<()> {
@@ -290,7 +333,7 @@ impl Session {
             self.replaying = Some(Replaying { first_part: history.first_part.clone() });
             let (micros_left, is_unseen, mut reached) = (self.micros_left(), history.is_unseen(client), 0);
             let repeated = match &taken_back {
-                Some((_, output)) => self.answer_afresh(history, output, client).await.map(|()| true),
+                Some((start, output)) => self.answer_afresh(history, (*start, output), client).await.map(|()| true),
                 None => self.repeat(history, &mut reached, client).await,
             };
             self.replaying = None;
@@ -303,8 +346,10 @@ impl Session {
             match (repeated, &taken_back) {
                 (Ok(true), _) => {
                     self.unsettled_from = None;
-                    self.come_to(history.steps.len(), history);
-                    return Ok(());
+                    if self.come_to(history.steps.len(), history).await.is_ok() {
+                        return Ok(());
+                    }
+                    taken_back = None;
                 }
                 (Err(failure), None) if self.has_lost(&failure, *attempt) => {
                     later_loss = Some(failure);
@@ -349,25 +394,27 @@ impl Session {
     async fn answer_afresh(
         &mut self,
         history: &mut History,
-        output: &[u8],
+        (start, output): (u64, &[u8]),
         client: &mut dyn Client,
     ) -> Outcome<()> {
-        let (start, mut results) = (history.steps[0].answer.start, Vec::new());
-        let mut copied = 0;
+        let (mut copied, mut results) = (0, Vec::new());
         for place in 0..history.steps.len() {
-            self.come_to(place, history);
+            let parsed = self.come_to(place, history).await;
             self.begin_limits();
-            let Step { portal, execute, formats, answer, .. } = &history.steps[place];
+            let Step { portal, execute, formats, description, answer, .. } = &history.steps[place];
             client.put_back(&output[copied..(answer.start - start) as usize]);
             copied = (answer.end - start) as usize;
+            parsed?;
             let mut sink = Sink::new(client, formats, false);
-            sink.digest = Some(0);
+            (sink.digest, sink.description) = (Some(0), description.clone());
             self.execute_portal(portal, *execute, &mut sink).await?;
-            results.push((sink.digest, sink.start..sink.position()));
+            results.push((sink.digest, sink.start..sink.position(), sink.description));
         }
         client.put_back(&output[copied..]);
-        history.steps.iter_mut().zip(results).for_each(|(step, new)| (step.digest, step.answer) = new);
-        history.first_lock = self.begin().transaction.has_asked_for_locks().then_some(start);
+        for (step, new) in history.steps.iter_mut().zip(results) {
+            (step.digest, step.answer, step.description) = new;
+        }
+        history.first_lock = self.begin().transaction.has_asked_for_locks().then_some(history.steps[0].answer.start);
         Ok(())
     }
 
@@ -381,12 +428,13 @@ impl Session {
         let (formats, is_unseen) = (Formats::default(), history.is_unseen(client));
         for place in 0..history.steps.len() {
             *reached = place;
-            self.come_to(place, history);
+            self.come_to(place, history).await?;
             if is_unseen {
                 self.begin_limits();
             }
-            let Step { portal, execute, digest, .. } = &history.steps[place];
+            let Step { portal, execute, digest, description, .. } = &history.steps[place];
             let mut sink = Sink::mute(client, &formats);
+            sink.description = description.clone();
             self.context.note_replay(true);
             let done = self.execute_portal(portal, *execute, &mut sink).await;
             self.context.note_replay(false);

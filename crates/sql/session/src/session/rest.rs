@@ -151,7 +151,7 @@ impl Rest {
         if self.rows.is_empty() { 0 } else { *self.stored_bytes.get_or_init(size) }
     }
 
-    fn fail(&mut self, failure: Failure) {
+    pub fn fail(&mut self, failure: Failure) {
         self.sequel = Some(Box::new(Sequel::Failed(failure)));
     }
 
@@ -424,6 +424,8 @@ impl Session {
                     continue;
                 }
                 Ok(program) => rest = Rest::of(&self.context, &transaction, &program, parameters, None),
+                // Its Execute may be far off, so only a retry of the transaction can bind it again.
+                Err(Failure::LiteralsOutdated) => rest.fail(transaction::Error::SchemaChanged.into()),
                 Err(failure) => rest.fail(failure),
             }
             self.portals[place].progress =

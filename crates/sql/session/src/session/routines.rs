@@ -30,6 +30,8 @@ pub struct Part {
     is_read_only: bool,
     /// If its statement has ended: the notices of the earlier parts.
     notices: Vec<(&'static str, Error)>,
+    /// Likewise, the values that go with `program`.
+    pub parameters: Vec<types::Value>,
 }
 
 impl Session {
@@ -73,6 +75,7 @@ impl Session {
             let failure = match self.run_with_routines(call, Some(&part), &mut None, sink).await {
                 Ok(rows) if !call.is_last => {
                     part.notices = self.context.notices_before(&part.mark);
+                    part.parameters = call.parameters.to_vec();
                     let open = self.begin();
                     (open.follows_procedure, open.last_part) = (true, Some(Box::new(part)));
                     return Ok(rows);
@@ -125,7 +128,8 @@ impl Session {
             self.context.state.borrow_mut().read_only = read_only;
         }
         let (level, is_read_only) = (self.context.isolation.get(), self.context.state.borrow().read_only);
-        Ok(Part { program, frames, mark: self.context.mark(), level, is_read_only, notices: Vec::new() })
+        let (notices, parameters) = Default::default();
+        Ok(Part { program, frames, mark: self.context.mark(), level, is_read_only, notices, parameters })
     }
 
     /// With a `part`, a procedure goes on from there. The plan is left in `planned`.

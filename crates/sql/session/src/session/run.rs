@@ -230,6 +230,9 @@ impl Session {
             return Ok(part.program.clone());
         }
         let program = match call.prepared {
+            Some(prepared) if prepared.draft.is_some() && self.is_outdated(prepared)? => {
+                return Err(Failure::LiteralsOutdated);
+            }
             Some(prepared) => prepared.plan(call.statement, &self.context)?,
             None => call.statement.plan(&[], &self.context)?,
         };
@@ -499,6 +502,7 @@ impl Session {
             });
             self.losses.get_or_insert_default().note(key, tables.map(|table| protocol::TableId(table.oid)));
         }
+        self.counts.lost_tries += 1;
         self.fail_this_try();
         rarely(|| self.pace_loser()).await;
         let engine = &self.context.services;

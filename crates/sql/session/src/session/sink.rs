@@ -9,6 +9,7 @@ use futures_util::future::LocalBoxFuture;
 use transaction::{Past, RowVersion};
 use types::{Environment, Error, Result, Value, code};
 
+use super::draft::Description;
 use super::rest::Rest;
 use crate::{Client, Completion, Formats, OutputColumn};
 
@@ -16,7 +17,9 @@ pub struct Sink<'a> {
     pub client: &'a mut dyn Client,
     pub formats: &'a Formats,
     /// The client has not been told the columns.
-    describes: bool,
+    pub describes: bool,
+    /// How it has been told, if they may yet change.
+    pub description: Option<Description>,
     /// If present, rows are put here instead of being sent.
     pub kept: Option<VecDeque<Vec<Value>>>,
     /// For each of those, if the query locks: the rows that it was made of.
@@ -46,6 +49,7 @@ impl<'a> Sink<'a> {
             client,
             formats,
             describes,
+            description: None,
             kept: None,
             locked: VecDeque::new(),
             wanted: None,

@@ -66,17 +66,7 @@ impl Session {
             return Ok(None);
         };
         let values = self.read_literals(&literals, &program.parameters)?;
-        let prepared = Prepared {
-            statement: None,
-            parameters: types,
-            columns: None,
-            literals: Default::default(),
-            labels: Default::default(),
-            domain_inputs: Vec::new(),
-            is_deferred: false,
-            literal_types: program.parameters.clone(),
-            bound: None,
-        };
+        let prepared = Prepared { literal_types: program.parameters.clone(), ..Prepared::new(None, types) };
         Ok(values.map(|values| (script, prepared, values)))
     }
 

@@ -13,6 +13,7 @@ use planner::bind::Binder;
 use transaction::{Isolation, Transaction};
 use types::{Error, NO_MODIFIER, Result, Type, code};
 
+use super::draft::have_same_shape;
 use super::portal::{Portal, Progress};
 use super::sink::Sink;
 use super::statement::Statement;
@@ -357,18 +358,23 @@ impl Session {
         })
     }
 
-    async fn prepare_statement(&mut self, prepare: &ast::PrepareStmt) -> Outcome<&'static str> {
+    pub(super) async fn types_named(&mut self, names: &[ast::Node]) -> Outcome<Vec<Type>> {
         self.preview_catalog().await?;
         let catalog = self.context.catalog();
         let type_of = |name: &ast::Node| {
             Ok(Binder::new(&*self.context, &catalog).type_name(unpack!(name, TypeName)?)?.0)
         };
-        let types = prepare.argtypes.iter().map(type_of).collect::<Result<_>>()?;
+        Ok(names.iter().map(type_of).collect::<Result<_>>()?)
+    }
+
+    async fn prepare_statement(&mut self, prepare: &ast::PrepareStmt) -> Outcome<&'static str> {
+        let types = self.types_named(&prepare.argtypes).await?;
         let statement = Statement::copy_of(
             required(&required(&prepare.query)?.node)?,
             foldhash::fast::FixedState::default().hash_one(&prepare.name),
         );
         self.define(&prepare.name, Some(statement), types, false).await?;
+        self.find_prepared(&prepare.name)?.note_type_names(&prepare.argtypes);
         Ok("PREPARE")
     }
 
@@ -378,7 +384,30 @@ impl Session {
         is_alone: bool,
         sink: &mut Sink<'_>,
     ) -> Outcome<Completion> {
-        let prepared = self.planned(&execute.name).await?;
+        let mut prepared = self.planned(&execute.name).await?;
+        prepared.note_run(&self.counts);
+        for _ in 0..super::run::MOST_PLANS {
+            match self.execute_as(&prepared, execute, is_alone, sink).await {
+                Err(Failure::LiteralsOutdated) if sink.retract() => {}
+                Err(Failure::LiteralsOutdated) => break,
+                done => return done,
+            }
+            match Box::pin(self.parse_again(&prepared)).await {
+                Ok(new) if sink.describes || have_same_shape(new.columns.as_ref(), prepared.columns.as_ref()) => prepared = new,
+                Ok(_) | Err(Failure::LiteralsOutdated) => break,
+                Err(failure) => return Err(failure),
+            }
+        }
+        Err(transaction::Error::SchemaChanged.into())
+    }
+
+    async fn execute_as(
+        &mut self,
+        prepared: &Prepared,
+        execute: &ast::ExecuteStmt,
+        is_alone: bool,
+        sink: &mut Sink<'_>,
+    ) -> Outcome<Completion> {
         if execute.params.len() != prepared.parameters.len() {
             return Err(syntax_error(format!(
                 "wrong number of parameters for prepared statement \"{}\"",
@@ -390,6 +419,9 @@ impl Session {
             prepared.statement.as_deref().filter(|statement| statement.query() == Some(&statement.syntax));
         let statement = statement.ok_or_else(|| Error::unsupported("EXECUTE of this statement"))?;
         let transaction = self.load_catalog().await?;
+        if self.is_outdated(prepared)? {
+            return Err(Failure::LiteralsOutdated);
+        }
         let arguments = Binder::new(&*self.context, &self.context.catalog())
             .arguments(&execute.params, &prepared.parameters)?;
         refuse([(arguments.writes, "locking rows in the arguments of EXECUTE")])?;
@@ -397,12 +429,12 @@ impl Session {
             Execution::new(&self.context, &transaction, &arguments, &[]).collect().await?.remove(0);
         if self.context.settings().logged != context::settings::Logged::Nothing {
             protocol::rarely(|| {
-                self.log_execution(context::audit::Origin::Statement, &prepared, &parameters)
+                self.log_execution(context::audit::Origin::Statement, prepared, &parameters)
             })
             .await?;
         }
         self.query(
-            Call { statement, prepared: Some(&prepared), parameters: &parameters, is_last: false },
+            Call { statement, prepared: Some(prepared), parameters: &parameters, is_last: false },
             is_alone,
             sink,
         )
@@ -428,17 +460,8 @@ impl Session {
             (held && program.writes, "a cursor WITH HOLD that locks rows"),
         ])?;
         let (rest, completion) = self.open_cursor(call, None, sink.client).await?;
-        let prepared = Rc::new(Prepared {
-            is_deferred: false,
-            literal_types: Vec::new(),
-            bound: None,
-            statement: Some(Statement::copy_of(&call.statement.syntax, call.statement.fingerprint)),
-            parameters: Vec::new(),
-            columns,
-            literals: Default::default(),
-            labels: Default::default(),
-            domain_inputs: Vec::new(),
-        });
+        let statement = Statement::copy_of(&call.statement.syntax, call.statement.fingerprint);
+        let prepared = Rc::new(Prepared { columns, ..Prepared::new(Some(statement), Vec::new()) });
         let progress = Progress::Fetching(rest, completion);
         self.add_portal(&declare.portalname, prepared, Formats::default(), progress, held);
         let (catalog, cursor) = (self.context.catalog(), self.portals.last_mut().expect("it has been added"));

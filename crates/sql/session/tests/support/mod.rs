@@ -409,7 +409,8 @@ impl Connection {
             if session.exchangeable(text).is_none() {
                 session.prepare(text, text, &[]).await?;
             }
-            session.exchange(&session.exchangeable(text).unwrap(), &exchange, client).await
+            let target = session.exchangeable(text).unwrap();
+            session.exchange(&target, &exchange, client).await
         };
         let done = done.await;
         if done.is_err() {
