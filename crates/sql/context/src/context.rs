@@ -3,6 +3,7 @@
 mod activity;
 mod deferral;
 mod exports;
+mod newer_catalog;
 mod packed_keys;
 mod plan_cache_key;
 mod refusal;
@@ -94,6 +95,7 @@ pub struct Context {
     is_ahead_of_client: Cell<bool>,
     /// Counts the queries of volatile routines. Unlike any other, those see all writes up to the moment that they run.
     pub volatile_reads: Cell<u64>,
+    newer_catalog: newer_catalog::NewerCatalog,
 
     /// For `currval`, with the most recently used sequence last.
     pub sequence_values: RefCell<Rc<Vec<(Oid, i64)>>>,
@@ -278,6 +280,7 @@ impl Context {
             deferred,
             is_ahead_of_client: Cell::new(false),
             volatile_reads: Cell::new(0),
+            newer_catalog: Default::default(),
             sequence_values,
             own_positions: RefCell::default(),
             effects: RefCell::default(),

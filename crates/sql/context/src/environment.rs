@@ -80,10 +80,16 @@ impl Environment for Context {
     }
 
     fn object_oid(&self, ty: Type, name: &str) -> Result<u32> {
+        self.note_question_about_catalog();
         self.introspection.object_oid(self, ty, name)
     }
 
     fn inquire(&self, function: &str, arguments: &[Value]) -> Result<Value> {
+        const ABOUT_OBJECTS: [&str; 8] =
+            ["to_reg", "pg_get_", "pg_partition_", "has_", "pg_has_", "format_type", "obj_desc", "col_desc"];
+        if ABOUT_OBJECTS.iter().any(|start| function.starts_with(start)) || function.ends_with("_is_visible") {
+            self.note_question_about_catalog();
+        }
         self.introspection.inquire(self, function, arguments)
     }
 }

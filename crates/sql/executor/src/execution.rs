@@ -133,6 +133,14 @@ impl Cursor<'_> {
     }
 }
 
+/// Counts among the transaction's reads the definitions that have gone into `program` and left no table behind. Whatever
+/// runs a program in a transaction calls this as it is made.
+#[inline]
+pub(crate) fn use_program(transaction: &Transaction, program: &Program) {
+    program.nesting.views.iter().for_each(|&view| transaction.use_schema(protocol::TableId(view)));
+    program.nesting.inlined_routines.iter().for_each(|&it| routine::use_definition(transaction, it));
+}
+
 impl<'a> Execution<'a> {
     pub fn new(
         context: &'a Context,
@@ -140,10 +148,7 @@ impl<'a> Execution<'a> {
         program: &'a Program,
         parameters: &'a [Value],
     ) -> Self {
-        program.nesting.views.iter().for_each(|&view| transaction.use_schema(protocol::TableId(view)));
-        for &routine in &program.nesting.inlined_routines {
-            routine::use_definition(transaction, routine);
-        }
+        use_program(transaction, program);
         Execution {
             context,
             transaction,

@@ -165,6 +165,13 @@ impl Transaction {
         epochs.is_some_and(|(from, to)| self.database.may_have_changed(table, from, to))
     }
 
+    /// The schema versions of the caller's catalog and of the newest snapshot that the statement has been at, if they differ.
+    pub fn outrun_schema_versions(&self) -> Option<[Epoch; 2]> {
+        let state = self.state();
+        let (from, to) = state.schema.catalog_epoch.zip(state.statements.newest.max(state.snapshot()))?;
+        Some(self.database.schema_log(|log| [log.version(from), log.version(to)])).filter(|[old, new]| old != new)
+    }
+
     fn guard(&self, table: TableId, required: bool) {
         let State { snapshot, schema, statements, trace, .. } = &mut *self.state();
         trace.note_table(table);

@@ -129,6 +129,7 @@ impl Context {
             rights: _,
             activity: _,
             volatile_reads: _,
+            newer_catalog: _,
             serials: _,
             draws: _,
             own_positions: _,

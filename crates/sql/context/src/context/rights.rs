@@ -77,6 +77,10 @@ impl Rights {
         self.set_reduction(None);
     }
 
+    pub(super) fn committed_catalog(&self) -> Option<Rc<Catalog>> {
+        self.at_snapshot.borrow().clone()
+    }
+
     fn set_reduction(&self, reduction: Option<Reduction>) {
         if self.reduced.replace(reduction).is_some() {
             self.amended.take();

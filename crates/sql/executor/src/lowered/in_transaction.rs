@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use bytes::Bytes;
-use planner::plan::Layout;
+use planner::plan::{Layout, Program};
 use protocol::Key;
 use protocol::message::read::{Page, Scan};
 use protocol::row::Filter;
@@ -20,7 +20,8 @@ pub struct InTransaction<'a> {
 }
 
 impl<'a> InTransaction<'a> {
-    pub fn new(transaction: &'a Transaction, lookout: Option<Lookout<'a>>) -> Self {
+    pub fn new(transaction: &'a Transaction, program: &Program, lookout: Option<Lookout<'a>>) -> Self {
+        crate::execution::use_program(transaction, program);
         InTransaction { transaction, lookout: Cell::new(lookout) }
     }
 }

@@ -94,6 +94,7 @@ impl<'a> Writer<'a> {
                 && transaction.first_run().is_none()
                 && plan.turns.take()
         })?;
+        crate::execution::use_program(transaction, program);
         let mut values = Vec::new();
         values.resize_with(program.slot_names.len() + program.outputs.len(), Value::default);
         let (frame, most_rows) = (Frame { values, parameters, context }, usize::MAX);

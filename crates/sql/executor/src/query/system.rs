@@ -76,6 +76,7 @@ impl Execution<'_> {
         table: &SystemTable,
         sought: Option<(usize, Value)>,
     ) -> Outcome<Rc<Vec<Vec<Value>>>> {
+        self.context.note_question_about_catalog();
         let catalog = self.first_catalog.clone().unwrap_or_else(|| self.context.catalog());
         let (time_left, needs_all) = (self.transaction.time_left(), self.program.nesting.asks_for_writers);
         Ok(Rc::new(

@@ -127,7 +127,10 @@ impl<'a> Activation<'a> {
             };
             for (place, Statement { line, action }) in statements.iter().enumerate().skip(first) {
                 pace(1);
-                let done = self.statement(action).await;
+                let mut done = self.statement(action).await;
+                if self.may_need_newer_catalog() {
+                    done = protocol::rarely(|| self.under_present_catalog(done)).await;
+                }
                 match self
                     .leaving(done, || Frame::Place(place))
                     .map_err(|failure| self.locate(failure, *line))?

@@ -50,7 +50,7 @@ impl Caller<'_> {
             (writer.caller, writer.most_rows, writer.lookout) = (Some(self), most, lookout);
             writer.run().await?
         } else {
-            let source = InTransaction::new(transaction, lookout);
+            let source = InTransaction::new(transaction, program, lookout);
             let Some(query) = &mut Query::new(context, &source, program, parameters, &mut output) else {
                 return Ok(None);
             };

@@ -124,7 +124,11 @@ impl<'a> Activation<'a> {
                     (true, false) => Wanted::First(1),
                     (true, true) => Wanted::All,
                 };
-            answer = self.run_sql(sql, wanted).await.map_err(|failure| self.locate(failure, place + 1))?;
+            let mut done = self.run_sql(sql, wanted).await;
+            if self.may_need_newer_catalog() {
+                done = rarely(|| self.under_present_catalog(done)).await;
+            }
+            answer = done.map_err(|failure| self.locate(failure, place + 1))?;
         }
         check_final_columns(routine, self.result_fields.as_deref(), answer.columns.as_deref())?;
         if routine.returns_set && self.caller.caller.is_some() {
@@ -136,6 +140,22 @@ impl<'a> Activation<'a> {
             self.results.push(Value::Null);
         }
         Ok(())
+    }
+
+    #[inline]
+    pub fn may_need_newer_catalog(&self) -> bool {
+        self.code.routine.is_volatile() && self.caller.context.may_need_newer_catalog(self.caller.transaction)
+    }
+
+    /// What a statement has `done`, unless it must be done again under a newer catalog.
+    pub async fn under_present_catalog<T>(&self, done: Outcome<T>) -> Outcome<T> {
+        let error = match &done {
+            Ok(_) => None,
+            Err(Failure::Sql(error)) if error.code != code::QUERY_CANCELED => Some(error),
+            Err(_) => return done,
+        };
+        self.caller.context.require_present_catalog(self.caller.transaction, error).await?;
+        done
     }
 
     /// Tells the caller which tables PostgreSQL would still be reading, if the last of these `statements` is a query.

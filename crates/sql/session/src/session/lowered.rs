@@ -40,7 +40,7 @@ pub(super) async fn run_lowered(
             return Ok(count);
         }
     }
-    let rows = InTransaction::new(transaction, Some(&lookout));
+    let rows = InTransaction::new(transaction, program, Some(&lookout));
     if let Some(query) = &mut Query::new(context, &rows, program, parameters, &mut output)
         && let count @ Some(_) = query.run().await?
     {
