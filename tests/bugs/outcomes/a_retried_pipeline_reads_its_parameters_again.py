@@ -1,4 +1,4 @@
-"""S1. A pipeline that the gateway retries keeps the oids in its parameters from the first try. So it commits a dead oid, or misses rows, if it names a table that it has itself created.
+"""S1: A pipeline that the gateway retries keeps the oids in its parameters from the first try. So it commits a dead oid, or misses rows, if it names a table that it has itself created.
 
 A job sends one pipeline: it creates a tenant's table, registers it by `$1::regclass`, copies its columns' names from the catalog, and takes a number from a row that
 another client is changing. The conflict makes the gateway run it again, which gives the table another oid. The pipeline succeeds, the registry has a number that

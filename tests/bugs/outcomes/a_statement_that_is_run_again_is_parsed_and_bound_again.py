@@ -1,4 +1,4 @@
-"""S1. What a Parse, a Bind or a Describe had worked out was kept when its statement ran again under another catalog.
+"""S1: What a Parse, a Bind or a Describe had worked out was kept when its statement ran again under another catalog.
 
 These are the other ways to reach that: statements that are named, bound twice, prepared a moment earlier or by `PREPARE`, and
 pipelines that make their own types. In each, the client's messages wait for a rival, and must then be answered as if they had come after it.
@@ -44,12 +44,14 @@ class Reader(Wire):
 
 SCENE = """DROP SCHEMA public CASCADE; CREATE SCHEMA public;
 CREATE TABLE events (id int PRIMARY KEY, starts timestamp); INSERT INTO events VALUES (1, NULL), (2, NULL);
-CREATE TABLE counter (n int); INSERT INTO counter VALUES (0); CREATE TABLE notes (note text)"""
+CREATE TABLE counter (n int); INSERT INTO counter VALUES (1); CREATE TABLE notes (note text)"""
 RETYPE = "UPDATE events SET starts = NULL; ALTER TABLE events ALTER starts TYPE timestamptz USING starts AT TIME ZONE 'Asia/Tokyo'"
 WIDEN = "UPDATE events SET starts = NULL; ALTER TABLE events ADD note text"
 COUNT = "UPDATE counter SET n = n * 2"
 UPDATE, NOON = "UPDATE events SET starts = $1 WHERE id = $2", "2030-01-01 12:00+09"
 STORED, RIGHT = "SELECT count(*) FROM events WHERE starts = '2030-01-01 03:00+00'", 2
+# It has read what the rival changes, so its transaction must be run again.
+LOSE = run("SELECT n FROM counter") + run(COUNT)
 MOOD = run("CREATE TYPE mood AS ENUM ('calm')") + run("CREATE TABLE moods (mood mood)")
 
 # The rival's work, what the client has sent before that ends, one request after another, and a query with its answer.
@@ -59,10 +61,10 @@ CASES = {
     "prepared just before": (RETYPE, [parse(UPDATE, "s"), bind(NOON, "1", name="s") + execute(), bind(NOON, "2", name="s") + execute()], STORED, RIGHT),
     "by PREPARE": (RETYPE, [run(f"PREPARE p AS {UPDATE}") + run(f"EXECUTE p('{NOON}', 1)") + run(f"EXECUTE p('{NOON}', 2)")], STORED, RIGHT),
     "after a query of all columns": (WIDEN, [run("SELECT * FROM events") + run("UPDATE events SET id = id + $1 RETURNING *", "10")], "SELECT sum(id) FROM events", 23),
-    "of its own enum": (COUNT, [MOOD + run("INSERT INTO moods VALUES ($1) RETURNING mood", "calm") + run(COUNT)], "SELECT mood::text FROM moods", "calm"),
-    "of its own enum, for later": (COUNT, [MOOD + parse("INSERT INTO moods VALUES ($1)", "s") + run(COUNT), bind("calm", name="s") + execute()], "SELECT mood::text FROM moods", "calm"),
-    "of its own enum, by name": (COUNT, [MOOD + run("PREPARE p(mood) AS INSERT INTO moods VALUES ($1)") + run("EXECUTE p('calm')") + run(COUNT)], "SELECT mood::text FROM moods", "calm"),
-    "of its own sequence": (COUNT, [run("CREATE SEQUENCE numbers") + run("INSERT INTO notes VALUES (nextval($1))", "numbers") + run(COUNT)], "SELECT note FROM notes", "1"),
+    "of its own enum": (COUNT, [MOOD + run("INSERT INTO moods VALUES ($1) RETURNING mood", "calm") + LOSE], "SELECT mood::text FROM moods", "calm"),
+    "of its own enum, for later": (COUNT, [MOOD + parse("INSERT INTO moods VALUES ($1)", "s") + LOSE, bind("calm", name="s") + execute()], "SELECT mood::text FROM moods", "calm"),
+    "of its own enum, by name": (COUNT, [MOOD + run("PREPARE p(mood) AS INSERT INTO moods VALUES ($1)") + run("EXECUTE p('calm')") + LOSE], "SELECT mood::text FROM moods", "calm"),
+    "of its own sequence": (COUNT, [run("CREATE SEQUENCE numbers") + run("INSERT INTO notes VALUES (nextval($1))", "numbers") + LOSE], "SELECT note FROM notes", "1"),
 }
 
 with server(journals=1) as running:
@@ -82,5 +84,5 @@ with server(journals=1) as running:
             what = f"with read_committed = {level}, a statement {name}"
             cases += [(f"{what}: its errors", errors.result(30), []), (f"{what}: {query}", rival(query), wanted)]
             if name == "of its own enum":
-                cases.append((f"{what}: the described type", client.types, [rival("SELECT 'mood'::regtype::oid")]))
+                cases.append((f"{what}: the described type", client.types[:1], [rival("SELECT 'mood'::regtype::oid")]))
     expect_all(*cases)

@@ -1,4 +1,4 @@
-"""S1. A write that waits for `ALTER COLUMN … TYPE` silently stores a wrong value, since its parameter was read as the column's old type. That is at both levels, with no fault.
+"""S1: A write that waits for `ALTER COLUMN … TYPE` silently stores a wrong value, since its parameter was read as the column's old type. That is at both levels, with no fault.
 
 A migration turns a `timestamp` of Tokyo's time into a `timestamptz`. Meanwhile a client sends one unnamed Parse, Bind, Execute and Sync, with the untyped text
 '2030-01-01 12:00+09', as node-postgres does for every date. Either order of the two stores 03:00 UTC. Ledgerline drops the zone as for a `timestamp`,

@@ -1,4 +1,4 @@
-"""S5. An unnamed statement with `RETURNING *` or `SELECT * … FOR UPDATE` fails with 0A000, "cached plan must not change result type", if it waits for a migration that adds a column.
+"""S5: An unnamed statement with `RETURNING *` or `SELECT * … FOR UPDATE` fails with 0A000, "cached plan must not change result type", if it waits for a migration that adds a column.
 
 The client has prepared nothing: it sends Parse, Bind, Describe, Execute and Sync at once, as psycopg and node-postgres do for any query with parameters.
 PostgreSQL never gives that error there, so no driver retries it. It shows at both levels, with no fault. Nothing wrong is stored.
