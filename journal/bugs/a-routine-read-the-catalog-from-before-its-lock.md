@@ -1,0 +1,35 @@
+# A routine read the catalog from before its lock
+
+Found by the tester of transactions and connectors, a model.
+
+## How it showed
+
+Under PostgreSQL's READ COMMITTED, a `DO` block waited for a migration's row, asked the catalog whether the migration had happened, was told that it had not, and stored a price in the old unit.
+It also missed the holder's new table, label and renamed sequence.
+
+## Cause
+
+A routine's statements share the catalog of the client's statement. That was run again only for a change of a table, view or routine that a statement uses.
+
+## Fix
+
+`context/newer_catalog.rs` looks after each statement of a volatile routine whose transaction has locks and whose snapshot has passed a change of schema. It compares the two catalogs, once for each pair. The client's statement runs again:
+
+- if a lasting object of the database differs, and the statement has asked about the catalog or has failed over a name, before any handler sees that;
+- if a type has changed, or a sequence's name has gone to another. A trigger of a plain write leaves this out, or any `ALTER TYPE` would fail a long `COPY`.
+
+| option | verdict |
+|---|---|
+| Run again after any change of schema | Not built. Other sessions' temporary tables would fail every long routine |
+| Let the routine go on under the newer catalog | Not built. Its callers' plans, paused loops and variables rest on the older one |
+| Run again if the change could matter | Chosen |
+
+A routine still does not notice a new function or table that hides one which it can find already.
+
+## Cost
+
+A routine that asks about the catalog starts again for each lasting change of schema that it meets, and fails with 40001 after 16. Otherwise each statement of a routine tests its isolation level once more.
+
+## Tests
+
+`tests/stories/routines/newer_catalogs.story`.

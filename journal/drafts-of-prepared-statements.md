@@ -1,0 +1,33 @@
+# A prepared statement is at first a draft
+
+**The problem.** PostgreSQL's Parse waits for a change of its tables and then keeps others out, and PostgreSQL never runs a transaction again. Ledgerline's Parse takes no lock, and the gateway
+plans a statement again after a wait and runs a pipeline again after a conflict. What the Parse, the Bind and the Describe had worked out was kept through both. That stored [a wrong time](bugs/a-parameter-was-read-as-its-columns-old-type.md) and [a dead oid](bugs/a-retried-pipeline-kept-its-first-oids.md).
+
+**The decision.** A statement stays a *draft* until the request in which it first runs has ended, or the transaction in which it was described. Every plan goes through `Session::program`, which refuses a draft whose Parse would now come out otherwise.
+`parse_again` and `bind_again` in `session/draft.rs` then do the work again, for a new plan and for a retry alike. Of 38 checks of variants, 21 failed on 0.5.0 and none does now.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Fail with 40001 whenever the catalog has moved since the Parse | Not built. It is safe, but a lone statement must need no retry, and READ COMMITTED would fail beside any change of schema |
+| Take table locks at the Parse | Not built. The default level has no table locks, and it does nothing for a retry. It remains the fix for a statement that is described in a request of its own |
+| Have the gateway keep a pipeline's raw messages, and feed them in again | Not built. A new plan within one Execute needs the same work without a retry, so there would be two mechanisms |
+| Analyze every statement of a retry again | Not built. It needs a snapshot before the first statement, which a retry on a busy row now does without. Only a draft that saw its transaction's own changes of schema is analyzed at once |
+| Drafts | Chosen |
+
+## What the client has been told
+
+- A portal's description that lies just before its Execute and has not been sent is written again. That is how libpq, psycopg, node-postgres and JDBC ask.
+- A statement whose columns have changed after any description does not replace the named one, since a driver may read later rows by the old description. Each portal with its own description works out its own, and later requests get PostgreSQL's 0A000.
+- If the client has been told the parameters' types in this transaction, a change fails with 40001. A wider integer, and `text` for `varchar`, go on, since the cast gives the same value.
+- A statement that was prepared in an earlier transaction, but neither described nor run, is analyzed again only if the catalog moves while it first runs. PostgreSQL also keeps the old types across a change that came in between.
+
+## Cost
+
+A draft runs in a portal, and not as a bare exchange, and its Bind keeps a copy of the parameters if their types were inferred. Clients that send a Parse with each statement pay that inside transaction blocks. Outside them they mostly took the portal already.
+A statement that has run once pays one more lookup of its name in a pipeline, and keeps a copy only of parameters such as times, arrays and enums. None of this was measured.
+
+## A wrong guess
+
+The first test of a pipeline's own enum held on 0.5.0 too. Its rival doubled a counter of zero, so nothing had changed and nothing was retried.
