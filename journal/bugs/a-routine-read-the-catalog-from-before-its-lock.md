@@ -5,7 +5,7 @@ Found by the tester of transactions and connectors, a model.
 ## How it showed
 
 Under PostgreSQL's READ COMMITTED, a `DO` block waited for a migration's row, asked the catalog whether the migration had happened, was told that it had not, and stored a price in the old unit.
-It also missed the holder's new table, label and renamed sequence.
+It also missed the holder's new table, label and renamed sequence. The story of a trigger then showed the same at the default level, where a plain write runs again under its old catalog.
 
 ## Cause
 
@@ -28,7 +28,7 @@ A routine still does not notice a new function or table that hides one which it 
 
 ## Cost
 
-A routine that asks about the catalog starts again for each lasting change of schema that it meets, and fails with 40001 after 16. Otherwise each statement of a routine tests its isolation level once more.
+A routine that asks about the catalog starts again for each lasting change of schema that it meets, and fails with 40001 after 16. Otherwise each statement of a routine tests whether its snapshot has left the catalog behind.
 
 ## Tests
 

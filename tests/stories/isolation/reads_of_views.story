@@ -24,7 +24,6 @@ SELECT cents FROM prices WHERE seat = 1;
 --> CREATE VIEW
 --> COMMIT
 INSERT INTO orders VALUES (10); COMMIT;
---> INSERT 0 1
 --> ERROR 40001
 
 === a_routines_lookup_through_a_view_counts_the_view_as_read
@@ -53,5 +52,4 @@ SELECT price(1) AS cents;
 --> CREATE VIEW
 --> COMMIT
 INSERT INTO orders VALUES (10); COMMIT;
---> INSERT 0 1
 --> ERROR 40001

@@ -180,7 +180,7 @@ impl Sessions {
         let key = CancelKey { process_id: context.process_id, secret: context.services.host.random() as i32 };
         let started = context.services.host.now_micros();
         context.activity.client.set(client);
-        context.activity.await_client(Status::Idle, started);
+        context.activity.await_client(Status::Idle, false, started);
         context.audit_login();
         Counted::of(&context)
             .into_iter()

@@ -42,6 +42,8 @@ use crate::services::advisory::Locks;
 use crate::services::leases::Lease;
 use crate::settings::{self, Settings};
 
+const DUMP_PROGRAMS: [&str; 3] = ["pg_dump", "pg_dumpall", "pg_restore"];
+
 /// Runs a statement that is not the planner's, and returns how many rows it wrote, if it tells.
 pub type RunUtility = for<'a> fn(
     &'a Context,
@@ -414,6 +416,11 @@ impl Context {
         let is_under_way = self.has_snapshot.get() || self.has_savepoint.get();
         if Context::is_identity(name) {
             return self.set_identity(name, value, local, &self.catalog());
+        }
+        let is_dump = || self.settings().get("application_name").is_ok_and(|it| DUMP_PROGRAMS.contains(&it));
+        if (name, value) == ("idle_in_transaction_session_timeout", Some("0")) && is_dump() {
+            // They lift all such limits, but this one only on a server that calls itself 17 or later.
+            self.set("transaction_timeout", value, local)?;
         }
         let pinned = value.and_then(|it| self.pinned_value(name, it, &self.catalog()));
         let value = pinned.as_deref().or(value);

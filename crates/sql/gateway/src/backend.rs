@@ -42,15 +42,32 @@ fn put_text(out: &mut Vec<u8>, text: &str) {
     out.push(0);
 }
 
+/// If `body` unwinds, nothing of the message remains, so an error can follow.
+#[inline]
+fn put_message<T>(out: &mut Vec<u8>, tag: u8, body: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+    struct Unfinished<'a> {
+        out: &'a mut Vec<u8>,
+        whole_bytes: usize,
+    }
+    impl Drop for Unfinished<'_> {
+        fn drop(&mut self) {
+            self.out.truncate(self.whole_bytes);
+        }
+    }
+    let start = out.len() + 1;
+    let mut message = Unfinished { whole_bytes: out.len(), out };
+    message.out.extend_from_slice(&[tag, 0, 0, 0, 0]);
+    let result = body(message.out);
+    let length = (message.out.len() - start) as u32;
+    message.out[start..start + 4].copy_from_slice(&length.to_be_bytes());
+    message.whole_bytes = message.out.len();
+    result
+}
+
 impl Socket {
     #[inline]
     fn message<T>(&mut self, tag: u8, body: impl FnOnce(&mut Vec<u8>) -> T) -> T {
-        let start = self.output.len() + 1;
-        self.output.extend_from_slice(&[tag, 0, 0, 0, 0]);
-        let result = body(&mut self.output);
-        let length = (self.output.len() - start) as u32;
-        self.output[start..start + 4].copy_from_slice(&length.to_be_bytes());
-        result
+        put_message(&mut self.output, tag, body)
     }
 
     pub fn signal(&mut self, signal: Signal) {
@@ -95,6 +112,7 @@ impl Socket {
             Status::Failed => b'E',
         };
         self.message(b'Z', |out| out.push(status));
+        self.is_copying.set(false);
     }
 
     pub fn parameter_types(&mut self, types: &[Type]) {
@@ -283,6 +301,7 @@ impl Client for Socket {
 
     fn begin_copy_in(&mut self, columns: usize, binary: bool) {
         self.begin_copy(b'G', columns, binary);
+        self.is_copying.set(true);
     }
 
     fn read_copy_data(&mut self) -> LocalBoxFuture<'_, Result<Option<Bytes>>> {
@@ -354,4 +373,22 @@ fn write_from_zero(
     types::write_binary(array, ty, environment, out)?;
     last.into_iter().for_each(|_| out[start..][LOWER_BOUND].fill(0));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panic_leaves_no_part_of_its_message() {
+        let mut out = Vec::new();
+        put_message(&mut out, b'C', |out| out.push(0));
+        let torn = |out: &mut Vec<u8>| {
+            out.push(1);
+            panic!("a bug in writing a value")
+        };
+        let ended = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| put_message(&mut out, b'D', torn)));
+        assert!(ended.is_err());
+        assert_eq!(out, b"C\0\0\0\x05\0");
+    }
 }

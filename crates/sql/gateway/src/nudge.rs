@@ -3,6 +3,7 @@
 //! A machine that is resumed from such an image has forgotten that it gave a pass back, and its open transactions would go
 //! on using that. But TCP delivers nothing from a client that has received bytes which the image never sent. So before a
 //! pass goes, each of those clients is sent a setting that it knows already, which the protocol allows at any time.
+//! Not all drivers expect one during a `COPY`, so there it is a notice.
 
 use std::cell::Cell;
 use std::pin::pin;
@@ -17,6 +18,8 @@ use crate::socket::Stream;
 
 /// A ParameterStatus.
 const NUDGE: &[u8] = b"S\0\0\0\x19server_encoding\0UTF8\0";
+/// A NoticeResponse.
+const NUDGE_IN_COPY: &[u8] = b"N\0\0\0\x28SDEBUG\0VDEBUG\0C00000\0MCOPY goes on\0\0";
 /// A REVOKE may be waiting, and no client can hold that up for longer.
 const PATIENCE: Duration = Duration::from_millis(500);
 
@@ -27,6 +30,8 @@ pub struct Wire {
     pub port: Port,
     /// The session has sent only a part of its output, which may end within a message.
     pub is_stalled: Rc<Cell<bool>>,
+    /// The client has been asked for a COPY's data since its last ReadyForQuery.
+    pub is_copying: Rc<Cell<bool>>,
     /// A port wakes one writer, and that must stay the session.
     pub session: Waker,
 }
@@ -39,9 +44,10 @@ impl Wire {
         if self.is_stalled.get() || pin!(self.port.drain()).poll(task).is_pending() {
             return false;
         }
+        let nudge = if self.is_copying.get() { NUDGE_IN_COPY } else { NUDGE };
         let written = self
             .stream
-            .with(|mut stream| stream.as_mut().poll_write(task, NUDGE).map(|_| _ = stream.poll_flush(task)));
+            .with(|mut stream| stream.as_mut().poll_write(task, nudge).map(|_| _ = stream.poll_flush(task)));
         written.is_ready()
     }
 

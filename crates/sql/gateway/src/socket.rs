@@ -103,6 +103,8 @@ pub struct Socket {
     sent: usize,
     /// See [`Wire::is_stalled`].
     is_stalled: Rc<Cell<bool>>,
+    /// See [`Wire::is_copying`].
+    pub is_copying: Rc<Cell<bool>>,
     /// How much was written before `output`.
     retired: u64,
     /// The count in the last statement's command tag.
@@ -148,6 +150,7 @@ impl Socket {
             output: Vec::new(),
             sent: 0,
             is_stalled: Rc::default(),
+            is_copying: Rc::default(),
             retired: 0,
             row_count: 0,
         }
@@ -194,7 +197,8 @@ impl Socket {
 
     /// `port` is the one under its stream, and `session` wakes the task that has it.
     pub fn wire(&self, port: Port, session: Waker) -> Wire {
-        Wire { stream: self.stream.clone(), port, is_stalled: self.is_stalled.clone(), session }
+        let (is_stalled, is_copying) = (self.is_stalled.clone(), self.is_copying.clone());
+        Wire { stream: self.stream.clone(), port, is_stalled, is_copying, session }
     }
 
     /// The next message's type and body.

@@ -361,7 +361,8 @@ impl Session {
         self.counts.requests += 1;
         self.counts.rests += u64::from(self.status == Status::Idle);
         self.context.forget_effects();
-        self.context.activity.await_client(self.status, self.context.services.host.now_micros());
+        let is_open = self.status != Status::Idle && self.open.is_some();
+        self.context.activity.await_client(self.status, is_open, self.context.services.host.now_micros());
     }
 
     /// The reported settings that have changed since the last call, or at first all of them.

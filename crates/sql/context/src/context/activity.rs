@@ -55,10 +55,11 @@ impl Activity {
         self.query.borrow().clone()
     }
 
+    /// A block that has failed is still open if a savepoint can save it.
     #[inline]
-    pub fn await_client(&self, status: Status, now_micros: i64) {
+    pub fn await_client(&self, status: Status, is_open: bool, now_micros: i64) {
         self.idle.set(Some((status, now_micros)));
-        if status != Status::InTransaction {
+        if !is_open {
             self.transaction_began.set(None);
         }
     }

@@ -1,4 +1,4 @@
-//! Under READ COMMITTED, a routine's statements each have a fresh snapshot, but share the catalog of the client's statement.
+//! A routine's statements share the catalog of the client's statement, although their snapshot may have moved on.
 //!
 //! Invariant: a transaction that has locks does not go on from a routine's statement whose outcome a newer catalog
 //! could have changed, for that may be the work of a lock's earlier holder. The definitions of the tables, views and
@@ -8,7 +8,7 @@ use std::cell::Cell;
 
 use catalog::{Catalog, Object};
 use protocol::Epoch;
-use transaction::{Isolation, Transaction};
+use transaction::Transaction;
 use types::Error;
 
 use super::Context;
@@ -88,9 +88,7 @@ impl Context {
     /// Due after each of a routine's statements. If it is true, [`Self::require_present_catalog`] must follow.
     #[inline]
     pub fn may_need_newer_catalog(&self, transaction: &Transaction) -> bool {
-        let is_behind = transaction.isolation() == Isolation::ReadCommitted
-            && transaction.has_locks()
-            && transaction.outrun_schema_versions().is_some();
+        let is_behind = transaction.outrun_schema_versions().is_some() && transaction.has_locks();
         self.newer_catalog.has_been_asked.update(|has_been_asked| has_been_asked && is_behind);
         is_behind
     }

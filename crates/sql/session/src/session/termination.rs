@@ -70,14 +70,20 @@ impl Session {
     #[inline]
     pub fn idle_timeout(&self) -> Option<Duration> {
         let settings = self.context.settings();
-        if self.status == Status::Idle { settings.idle_session_timeout } else { settings.idle_timeout }
+        if self.is_outside_transactions() { settings.idle_session_timeout } else { settings.idle_timeout }
+    }
+
+    /// As in PostgreSQL, whoever holds a new slot's snapshot for others is in a transaction.
+    #[inline]
+    fn is_outside_transactions(&self) -> bool {
+        self.status == Status::Idle && self.exported_snapshot.is_none()
     }
 
     /// For a client that has been silent for longer than [that](Self::idle_timeout).
     pub fn idle_timeout_error(&self) -> Error {
-        let (code, kind) = match self.status {
-            Status::Idle => (code::IDLE_SESSION_TIMEOUT, "idle-session"),
-            _ => (code::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "idle-in-transaction"),
+        let (code, kind) = match self.is_outside_transactions() {
+            true => (code::IDLE_SESSION_TIMEOUT, "idle-session"),
+            false => (code::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "idle-in-transaction"),
         };
         Error::new(code, format!("terminating connection due to {kind} timeout"))
     }
