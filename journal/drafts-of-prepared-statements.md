@@ -3,7 +3,7 @@
 **The problem.** PostgreSQL's Parse waits for a change of its tables and then keeps others out, and PostgreSQL never runs a transaction again. Ledgerline's Parse takes no lock, and the gateway
 plans a statement again after a wait and runs a pipeline again after a conflict. What the Parse, the Bind and the Describe had worked out was kept through both. That stored [a wrong time](bugs/a-parameter-was-read-as-its-columns-old-type.md) and [a dead oid](bugs/a-retried-pipeline-kept-its-first-oids.md).
 
-**The decision.** A statement stays a *draft* until the request in which it first runs has ended, or the transaction in which it was described. Every plan goes through `Session::program`, which refuses a draft whose Parse would now come out otherwise.
+**The decision.** A statement stays a *draft* until the request in which it first runs has ended or committed, or the transaction in which it was described. Every plan goes through `Session::program`, which refuses a draft whose Parse would now come out otherwise.
 `parse_again` and `bind_again` in `session/draft.rs` then do the work again, for a new plan and for a retry alike. Of 38 checks of variants, 21 failed on 0.5.0 and none does now.
 
 ## Options
@@ -28,6 +28,8 @@ plans a statement again after a wait and runs a pipeline again after a conflict.
 A draft runs in a portal, and not as a bare exchange, and its Bind keeps a copy of the parameters if their types were inferred. Clients that send a Parse with each statement pay that inside transaction blocks. Outside them they mostly took the portal already.
 A statement that has run once pays one more lookup of its name in a pipeline, and keeps a copy only of parameters such as times, arrays and enums. None of this was measured.
 
-## A wrong guess
+## Wrong guesses
+
+At first only the end of a request made a draft final. `a_prepared_statement_follows_the_schema_but_keeps_its_result_type` then failed, since it commits and binds again without a Sync.
 
 The first test of a pipeline's own enum held on 0.5.0 too. Its rival doubled a counter of zero, so nothing had changed and nothing was retried.

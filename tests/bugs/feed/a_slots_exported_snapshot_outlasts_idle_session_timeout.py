@@ -13,7 +13,6 @@ Suggested fix: take a session with `exported_snapshot` for one that is in a tran
 It showed in 3 runs of 3. 0.4.1 refuses the setting.
 The controls: it holds on PostgreSQL (ON_POSTGRES=1), and with CONTROL=1, where the role has no such timeout.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from psycopg import pq
 

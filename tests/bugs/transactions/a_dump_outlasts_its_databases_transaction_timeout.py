@@ -12,7 +12,6 @@ say in the runbook that dumps need `PGOPTIONS='-c transaction_timeout=0'`. In th
 It showed in every run. 0.4.1 has no such setting.
 Control: ON_POSTGRES=1, on PostgreSQL 17 or later. With CONTROL=1 the limit is a `statement_timeout`, and the test holds.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _newer import *
 

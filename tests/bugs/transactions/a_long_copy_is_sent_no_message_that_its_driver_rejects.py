@@ -15,7 +15,6 @@ Suggested fix: during a COPY, send a notice of the level DEBUG instead, or leave
 It showed in 3 runs of 3. 0.4.1 has no passes, and holds.
 The controls: it holds on PostgreSQL (ON_POSTGRES=1), and with CONTROL=1, where the job looks up only ten rows.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import select
 import struct

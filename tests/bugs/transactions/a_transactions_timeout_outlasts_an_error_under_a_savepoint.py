@@ -13,7 +13,6 @@ Suggested fix: clear it only when the session has no open transaction.
 It showed in 4 runs of 4. 0.4.1 refuses the setting.
 The control: with CONTROL=1 no statement fails. It holds.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with cluster(gateways=1, journals=1, checkers=1) as running:

@@ -358,7 +358,7 @@ impl Session {
         if !self.is_listening() {
             self.note_ready();
         }
-        self.counts.requests += 1;
+        self.counts.conclusions += 1;
         self.counts.rests += u64::from(self.status == Status::Idle);
         self.context.forget_effects();
         let is_open = self.status != Status::Idle && self.open.is_some();

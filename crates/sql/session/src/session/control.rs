@@ -248,6 +248,7 @@ impl Session {
         }
         let epoch = committed.inspect_err(|_| self.rollback())?;
         (self.losses, self.unsettled_from) = (None, None);
+        self.counts.conclusions += 1;
         self.context.abandon_positions(Some(&self.context.state.borrow().catalog));
         let seen = epoch.or_else(|| self.is_listening().then_some(began));
         if has_new_catalog {

@@ -23,9 +23,9 @@ use crate::{Client, Formats, OutputColumn};
 /// What a session has been through, by which its drafts tell their age.
 #[derive(Default)]
 pub struct Counts {
-    /// Each ReadyForQuery.
-    pub requests: u64,
-    /// Those outside a transaction block.
+    /// Each ReadyForQuery, and each commit. Nothing before one is run again.
+    pub conclusions: u64,
+    /// Each ReadyForQuery outside a transaction block.
     pub rests: u64,
     /// Transactions that were given up in order to be run again.
     pub lost_tries: u64,
@@ -54,14 +54,14 @@ struct Origin {
     told_at: Cell<Option<u64>>,
     /// It has been described, or one of its portals has.
     is_described: Cell<bool>,
-    /// [`Counts::requests`] when it was first run.
+    /// [`Counts::conclusions`] when it was first run.
     run_at: Cell<Option<u64>>,
 }
 
 impl Draft {
     /// Whether the client may by now rely on it, as on any prepared statement.
     fn is_final(&self, now: &Counts) -> bool {
-        self.origin.run_at.get().is_some_and(|then| then != now.requests)
+        self.origin.run_at.get().is_some_and(|then| then != now.conclusions)
             || self.origin.told_at.get().is_some_and(|then| then != now.rests)
     }
 }
@@ -148,7 +148,7 @@ impl Prepared {
     }
 
     pub(super) fn note_run(&self, now: &Counts) {
-        self.draft.iter().for_each(|draft| draft.origin.run_at.update(|then| then.or(Some(now.requests))));
+        self.draft.iter().for_each(|draft| draft.origin.run_at.update(|then| then.or(Some(now.conclusions))));
     }
 
     /// Whether its columns are those of another statement or a cursor, which may have been made anew.
