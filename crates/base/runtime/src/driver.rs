@@ -2,6 +2,7 @@
 
 use crate::alarm::Alarm;
 use crate::connection::{Caller, GREETING_TIME, Hello, Offer};
+use crate::lateness::RunQueue;
 use crate::link::{Event, Network};
 use crate::listener::{listen, register};
 use crate::mailbox::Mailbox;
@@ -144,6 +145,7 @@ async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fa
         due: Time::NEVER,
         recovered: Time::ZERO,
         next_accounting: Time::ZERO,
+        run_queue: RunQueue::of_this_thread(),
         stop_by: None,
     };
     poll_fn(|task| {
@@ -171,6 +173,7 @@ struct Driver<N> {
     due: Time,
     recovered: Time,
     next_accounting: Time,
+    run_queue: RunQueue,
     /// Set once an operator has asked for the process to end.
     stop_by: Option<Time>,
 }
@@ -188,6 +191,7 @@ impl<N: Node> Driver<N> {
             self.next_accounting = self.context.now + ACCOUNTING_INTERVAL;
             let used = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
             self.context.processor_time = used.try_into().unwrap_or_default();
+            self.context.processor_wait = self.run_queue.time_waited();
         }
         // After a stall, what arrived during it is read before any peer is judged silent.
         if self.context.now - std::mem::replace(&mut self.due, Time::NEVER) > STALL_TIME {
