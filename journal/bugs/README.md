@@ -119,6 +119,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A copy showed a row whose right had been revoked](a-copy-showed-a-revoked-row.md)
 - [A copy that started again kept the schema of its first snapshot](an-import-began-again-with-an-old-schema.md)
 - [A copy that started again lacked the new partitions](a-copy-that-started-again-lacked-the-new-partitions.md)
+- [A COPY was sent a setting](a-copy-was-sent-a-setting.md)
 - [A count told a revoked value](a-count-told-a-revoked-value.md)
 - [A crowd buried storage](a-crowd-buried-storage.md)
 - [A crowd failed idle roles and superusers](a-crowd-failed-idle-roles-and-superusers.md)
@@ -187,6 +188,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A dump disabled a trigger before creating it](a-dump-disabled-a-trigger-before-creating-it.md)
 - [A dump forgets the rules of old SQL](a-dump-forgets-the-rules-of-old-sql.md)
 - [A dump had a constraint whose statement failed](a-dump-had-a-constraint-that-failed.md)
+- [A dump kept its transaction_timeout](a-dump-kept-its-transaction-timeout.md)
 - [A dump lost a table whose check calls a function](a-dump-lost-a-table-whose-check-calls-a-function.md)
 - [A dump lost a table whose default needs parentheses](a-default-without-its-parentheses.md)
 - [A dump put a table before its text search configuration](a-dump-put-a-table-before-its-search-configuration.md)
@@ -197,6 +199,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A failed export left its summary](a-failed-export-left-its-summary.md)
 - [A failed FETCH forgot what its cursor had read](a-failed-fetch-forgot-its-reads.md)
 - [A failed start logged no JSON](a-failed-start-logged-no-json.md)
+- [A failed statement stopped its transaction's clock](a-failed-statement-stopped-its-transactions-clock.md)
 - [A far journal never seemed awake](a-far-journal-never-seemed-awake.md)
 - [A fence took sound rows whose keys were long](a-fence-took-sound-rows-with-long-keys.md)
 - [A fence took the live rows around deleted ones](a-fence-took-the-rows-around-deleted-ones.md)
@@ -319,6 +322,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A long value in a query was copied for each bucket](a-long-value-was-copied-for-each-bucket.md)
 - [A look at a drained queue stalled bystanders](a-drained-queue-stalled-bystanders.md)
 - [A lookout watched where its backup had been](a-lookout-watched-where-the-backup-had-been.md)
+- [A lookup through a view did not read the view](a-lookup-through-a-view-did-not-read-the-view.md)
 - [A loop did not test a changed row again](a-loop-did-not-test-a-changed-row-again.md)
 - [A loop left out a changed row beside a function in FROM](a-loop-left-out-a-row-beside-a-function.md)
 - [A loop locked its rows too soon](a-loop-locked-its-rows-too-soon.md)
@@ -379,8 +383,10 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A new router streamed a second history to a store of the first](a-new-router-mixed-two-histories.md)
 - [A page of one row had all of its transaction's own](a-page-had-all-of-its-transactions-rows.md)
 - [A pair was tested half as it was](a-pair-was-tested-half-as-it-was.md)
+- [A panic tore a row](a-panic-tore-a-row.md)
 - [A parameter that was cast to a domain was cut short](a-domains-parameter-was-cut-short.md)
 - [A parameter that was used twice got a narrower type](a-parameter-got-a-narrower-type.md)
+- [A parameter was read as its column's old type](a-parameter-was-read-as-its-columns-old-type.md)
 - [A parent that moved to another partition obeyed `ON DELETE`](a-moved-parent-obeyed-on-delete.md)
 - [A parent whose key was written differently seemed deleted](a-respelled-parent-seemed-deleted.md)
 - [A parent's row was read as an index entry](a-parents-row-was-read-as-an-entry.md)
@@ -480,6 +486,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A restored view kept the names of objects as text](a-restored-view-named-objects-in-text.md)
 - [A restriction came before an earlier cascade](a-restriction-came-before-an-earlier-cascade.md)
 - [A resumed backup mixed two histories](a-resumed-backup-mixed-two-histories.md)
+- [A retried pipeline kept its first oids](a-retried-pipeline-kept-its-first-oids.md)
 - [A retry found a constraint that then vanished](a-retry-found-a-constraint-that-then-vanished.md)
 - [A retry that set its sequence further on failed](a-retry-that-set-its-sequence-further-failed.md)
 - [A revision was kept out by its own attempt](a-revision-was-kept-out-by-its-own-attempt.md)
@@ -502,6 +509,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A rollup made an outer column NULL](a-rollup-made-an-outer-column-null.md)
 - [A router held each large commit twice](a-router-held-large-commits-twice.md)
 - [A routine failed for a change of a table that it had yet to use](a-routine-outruns-its-catalog.md)
+- [A routine read the catalog from before its lock](a-routine-read-the-catalog-from-before-its-lock.md)
 - [A routine stays misread for part of a word](a-routine-stays-misread-for-part-of-a-word.md)
 - [A routine that has waited fails at a replaced view](a-routine-that-waited-fails-at-a-replaced-view.md)
 - [A routine's lock vouched for an older snapshot](a-routines-lock-vouched-for-an-older-snapshot.md)
@@ -555,6 +563,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A slot had two consumers](a-slot-had-two-consumers.md)
 - [A slot is lost with moves and repairs](a-slot-is-lost-with-moves-and-repairs.md)
 - [A slot missed a middling load into a table with rows](a-slot-missed-a-middling-load.md)
+- [A slot's exporter counted as idle](a-slots-exporter-counted-as-idle.md)
 - [A slow block ran twice](a-slow-block-ran-twice.md)
 - [A slow gateway, a vanished client and a slow disk went unnoticed](slow-peers-went-unnoticed.md)
 - [A slow lone update failed for a scale](a-slow-lone-update-failed-for-a-scale.md)
@@ -834,6 +843,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [An undone write still guarded its table](an-undone-write-still-guarded-its-table.md)
 - [An unfinished change had lasting effects](an-unfinished-change-had-effects.md)
 - [An unfinished check was copied](an-unfinished-check-was-copied.md)
+- [An unnamed statement failed for a new column](an-unnamed-statement-failed-for-a-new-column.md)
 - [An update did not lock its parent's table](an-update-did-not-lock-its-parents-table.md)
 - [An update through a root lacked its old row](an-update-through-a-root-lacked-its-old-row.md)
 - [An update through a view took the table's default](an-update-through-a-view-took-the-tables-default.md)
@@ -1003,6 +1013,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [Some literals reached the statistics of statements](a-literal-reached-the-statistics.md)
 - [Some loads of narrow rows replaced their table](some-loads-of-narrow-rows-replaced-their-table.md)
 - [Some losses fired no alert](some-losses-fired-no-alert.md)
+- [Some pipelines are not retried](some-pipelines-are-not-retried.md)
 - [Some statements that had waited still took other rows](some-waiting-statements-took-other-rows.md)
 - [Splitting a JSON array read its elements](splitting-a-json-array-read-its-elements.md)
 - [statement_timestamp() moved within a query string](statement-timestamp-moved-within-a-query-string.md)

@@ -88,7 +88,8 @@ impl Environment for Context {
     fn inquire(&self, function: &str, arguments: &[Value]) -> Result<Value> {
         const ABOUT_OBJECTS: [&str; 8] =
             ["to_reg", "pg_get_", "pg_partition_", "has_", "pg_has_", "format_type", "obj_desc", "col_desc"];
-        if ABOUT_OBJECTS.iter().any(|start| function.starts_with(start)) || function.ends_with("_is_visible") {
+        if ABOUT_OBJECTS.iter().any(|start| function.starts_with(start)) || function.ends_with("_is_visible")
+        {
             self.note_question_about_catalog();
         }
         self.introspection.inquire(self, function, arguments)

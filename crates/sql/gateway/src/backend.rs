@@ -387,7 +387,8 @@ mod tests {
             out.push(1);
             panic!("a bug in writing a value")
         };
-        let ended = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| put_message(&mut out, b'D', torn)));
+        let ended =
+            std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| put_message(&mut out, b'D', torn)));
         assert!(ended.is_err());
         assert_eq!(out, b"C\0\0\0\x05\0");
     }

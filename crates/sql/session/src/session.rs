@@ -581,7 +581,8 @@ impl Session {
                 .is_some_and(|it| {
                     it.time_literals == TimeLiterals::None && (name.is_empty() || it.labels.is_empty())
                 });
-        let prepared = if prepared.is_deferred { Rc::new(prepared) } else { self.make_draft(&prepared).await? };
+        let prepared =
+            if prepared.is_deferred { Rc::new(prepared) } else { self.make_draft(&prepared).await? };
         if self.prepared.contains_key(name) {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(Error::new(code::DUPLICATE_PREPARED_STATEMENT, message).into());
@@ -666,7 +667,10 @@ impl Session {
 
     fn find_prepared(&self, name: &str) -> Result<&Rc<Prepared>> {
         let missing = || format!("prepared statement \"{name}\" does not exist");
-        self.prepared.get(name).map(Prepared::latest).ok_or_else(|| Error::new(code::INVALID_SQL_STATEMENT_NAME, missing()))
+        self.prepared
+            .get(name)
+            .map(Prepared::latest)
+            .ok_or_else(|| Error::new(code::INVALID_SQL_STATEMENT_NAME, missing()))
     }
 
     pub async fn describe_statement(&mut self, name: &str) -> Result<(&[Type], Option<&[OutputColumn]>)> {
@@ -739,7 +743,8 @@ impl Session {
             return Err(wrong_formats());
         }
         let sent = SentParameters::of(parameters, parameter_formats, &prepared);
-        self.add_portal(portal, prepared, result_formats, Progress::Bound(Rc::new(values)), false).sent = sent;
+        self.add_portal(portal, prepared, result_formats, Progress::Bound(Rc::new(values)), false).sent =
+            sent;
         self.note_bind();
         Ok(())
     }

@@ -419,7 +419,9 @@ fn a_replay_reads_the_name_of_its_own_table_again() {
     let (mut rival, mut client, mut out) = (world.set_up(WALLETS), world.connect(), Transcript::default());
     world.cluster.block_on(async {
         let (session, formats) = (&mut client.session, Formats::default());
-        pipe(session, &["CREATE TABLE tenant ()", "SELECT balance > 0 FROM wallets WHERE id = 1"], &mut out).await.unwrap();
+        pipe(session, &["CREATE TABLE tenant ()", "SELECT balance > 0 FROM wallets WHERE id = 1"], &mut out)
+            .await
+            .unwrap();
         session.prepare("", "INSERT INTO orders VALUES (1, $1::regclass::oid)", &[]).await.unwrap();
         session.bind("", "", &[Some(b"tenant")], &formats, Formats::default()).await.unwrap();
         session.execute("", 0, false, &mut out).await.unwrap();

@@ -169,7 +169,8 @@ impl Transaction {
     pub fn outrun_schema_versions(&self) -> Option<[Epoch; 2]> {
         let state = self.state();
         let (from, to) = state.schema.catalog_epoch.zip(state.statements.newest.max(state.snapshot()))?;
-        Some(self.database.schema_log(|log| [log.version(from), log.version(to)])).filter(|[old, new]| old != new)
+        Some(self.database.schema_log(|log| [log.version(from), log.version(to)]))
+            .filter(|[old, new]| old != new)
     }
 
     fn guard(&self, table: TableId, required: bool) {

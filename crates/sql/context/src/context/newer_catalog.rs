@@ -94,7 +94,11 @@ impl Context {
     }
 
     /// Has the client's statement run again, unless the routine's would have ended the same way under the newer catalog.
-    pub async fn require_present_catalog(&self, transaction: &Transaction, error: Option<&Error>) -> Outcome<()> {
+    pub async fn require_present_catalog(
+        &self,
+        transaction: &Transaction,
+        error: Option<&Error>,
+    ) -> Outcome<()> {
         let is_about_names = error.is_some_and(|error| ["42", "3F"].contains(&&error.code.as_str()[..2]));
         let is_in_doubt = self.newer_catalog.has_been_asked.take() || is_about_names;
         let can_run_again = self.routines_may_change_schema.get();
@@ -111,7 +115,9 @@ impl Context {
     }
 
     async fn unseen_change(&self, transaction: &Transaction) -> Outcome<Change> {
-        let (Some(versions), Some(old)) = (transaction.outrun_schema_versions(), self.rights.committed_catalog()) else {
+        let (Some(versions), Some(old)) =
+            (transaction.outrun_schema_versions(), self.rights.committed_catalog())
+        else {
             return Ok(Change::None);
         };
         if let Some((_, change)) = self.newer_catalog.compared.get().filter(|it| it.0 == versions) {

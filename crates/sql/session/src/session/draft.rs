@@ -102,7 +102,9 @@ pub fn have_same_shape(one: Option<&Rc<[OutputColumn]>>, other: Option<&Rc<[Outp
         (&column.name, column.ty, column.modifier)
     }
     match (one, other) {
-        (Some(one), Some(other)) => Rc::ptr_eq(one, other) || one.iter().map(shape).eq(other.iter().map(shape)),
+        (Some(one), Some(other)) => {
+            Rc::ptr_eq(one, other) || one.iter().map(shape).eq(other.iter().map(shape))
+        }
         (one, other) => one.is_none() && other.is_none(),
     }
 }
@@ -202,7 +204,8 @@ impl Session {
         // PostgreSQL too lets a table change between a Parse and a later transaction.
         let has_moved = rests_then == rests && !then.ptr_eq(&now);
         if has_moved && !draft.is_final(&self.counts) && statement.query().is_some() {
-            let program = prepared.as_declared(draft.origin.declared.clone()).plan(statement, &self.context)?;
+            let program =
+                prepared.as_declared(draft.origin.declared.clone()).plan(statement, &self.context)?;
             let columns = self.result_columns(statement, program.columns.clone());
             let is_good = match draft.origin.told_at.get() {
                 Some(_) => prepared.parameters.iter().zip(&program.parameters).all(widens),
@@ -219,7 +222,8 @@ impl Session {
     /// Whether it knows of objects that have since been made again, with other oids.
     pub(super) fn is_of_lost_try(&self, prepared: &Prepared) -> bool {
         prepared.draft.as_ref().is_some_and(|draft| {
-            draft.private_to.is_some_and(|then| then != self.counts.lost_tries) && !draft.is_final(&self.counts)
+            draft.private_to.is_some_and(|then| then != self.counts.lost_tries)
+                && !draft.is_final(&self.counts)
         })
     }
 

@@ -351,10 +351,13 @@ impl Session {
                         let call =
                             Call { statement, prepared: Some(&prepared), parameters: &parameters, is_last };
                         match self.run(call, sink).await {
-                            Err(Failure::LiteralsOutdated) if plans < MOST_PLANS && sink.retract() => plans += 1,
+                            Err(Failure::LiteralsOutdated) if plans < MOST_PLANS && sink.retract() => {
+                                plans += 1
+                            }
                             done => break done?,
                         }
-                        (prepared, parameters) = protocol::rarely(|| self.bind_again(name, parameters, true)).await?;
+                        (prepared, parameters) =
+                            protocol::rarely(|| self.bind_again(name, parameters, true)).await?;
                     };
                     let Some(rows) = sink.kept.take().filter(|_| prepared.columns.is_some()) else {
                         let rest = sink.rest.take().unwrap_or_default();

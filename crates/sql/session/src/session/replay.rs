@@ -74,8 +74,10 @@ impl Binding {
     /// The same for a procedure that has gone on to this `part`, and whose Bind is therefore past.
     fn for_part(self, part: &Part) -> Binding {
         let bound = self.bound.map(|(prepared, formats, _)| {
-            let (statement, Program { parameters, columns, .. }) = (prepared.statement.clone(), &*part.program);
-            let prepared = Prepared { columns: columns.clone(), ..Prepared::new(statement, parameters.clone()) };
+            let (statement, Program { parameters, columns, .. }) =
+                (prepared.statement.clone(), &*part.program);
+            let prepared =
+                Prepared { columns: columns.clone(), ..Prepared::new(statement, parameters.clone()) };
             (Rc::new(prepared), formats, Rc::new(part.parameters.clone()))
         });
         Binding { bound, sent: None, ..self }
@@ -142,7 +144,8 @@ impl History {
     /// Where the first step's answer starts, or its description, and all the output from there on.
     fn take_answers_back(&self, client: &mut dyn Client) -> Option<(u64, Vec<u8>)> {
         let Step { answer, description, .. } = self.steps.first()?;
-        let described = description.as_ref().and_then(|it| it.bytes_before_answer).map(|it| answer.start - it);
+        let described =
+            description.as_ref().and_then(|it| it.bytes_before_answer).map(|it| answer.start - it);
         let start = described.filter(|&start| start >= client.sent_position()).unwrap_or(answer.start);
         Some((start, client.take_back(start)?))
     }
@@ -274,7 +277,8 @@ impl Session {
             self.portals.retain(|portal| portal.name != *name);
             let Some((prepared, formats, parameters)) = bound.clone() else { continue };
             let may_differ = sent.is_some() || prepared.draft.is_some();
-            self.add_portal(name, prepared, formats, Progress::Bound(parameters.clone()), false).sent = sent.clone();
+            self.add_portal(name, prepared, formats, Progress::Bound(parameters.clone()), false).sent =
+                sent.clone();
             if may_differ {
                 let progress = match self.bind_again(name, parameters, false).await {
                     Ok((_, parameters)) => Progress::Bound(parameters),
@@ -349,7 +353,9 @@ impl Session {
             self.replaying = Some(Replaying { first_part: history.first_part.clone() });
             let (micros_left, is_unseen, mut reached) = (self.micros_left(), history.is_unseen(client), 0);
             let repeated = match &taken_back {
-                Some((start, output)) => self.answer_afresh(history, (*start, output), client).await.map(|()| true),
+                Some((start, output)) => {
+                    self.answer_afresh(history, (*start, output), client).await.map(|()| true)
+                }
                 None => self.repeat(history, &mut reached, client).await,
             };
             self.replaying = None;
@@ -430,7 +436,8 @@ impl Session {
         for (step, new) in history.steps.iter_mut().zip(results) {
             (step.digest, step.answer, step.description) = new;
         }
-        history.first_lock = self.begin().transaction.has_asked_for_locks().then_some(history.steps[0].answer.start);
+        history.first_lock =
+            self.begin().transaction.has_asked_for_locks().then_some(history.steps[0].answer.start);
         Ok(())
     }
 

@@ -393,7 +393,11 @@ impl Session {
                 done => return done,
             }
             match Box::pin(self.parse_again(&prepared)).await {
-                Ok(new) if sink.describes || have_same_shape(new.columns.as_ref(), prepared.columns.as_ref()) => prepared = new,
+                Ok(new)
+                    if sink.describes || have_same_shape(new.columns.as_ref(), prepared.columns.as_ref()) =>
+                {
+                    prepared = new
+                }
                 Ok(_) | Err(Failure::LiteralsOutdated) => break,
                 Err(failure) => return Err(failure),
             }
@@ -428,10 +432,8 @@ impl Session {
         let parameters =
             Execution::new(&self.context, &transaction, &arguments, &[]).collect().await?.remove(0);
         if self.context.settings().logged != context::settings::Logged::Nothing {
-            protocol::rarely(|| {
-                self.log_execution(context::audit::Origin::Statement, prepared, &parameters)
-            })
-            .await?;
+            protocol::rarely(|| self.log_execution(context::audit::Origin::Statement, prepared, &parameters))
+                .await?;
         }
         self.query(
             Call { statement, prepared: Some(prepared), parameters: &parameters, is_last: false },
