@@ -338,3 +338,25 @@ ALTER ROLE boss NOSUPERUSER;
 --> ERROR 42501
 [b] ALTER FUNCTION first SET session_replication_role = replica;
 --> ERROR 42501
+
+=== a_load_is_not_blamed_for_old_orphans
+-- Fixed (S5): a staged load checked the rows that it had only copied.
+\except ordinary: only a superuser may turn foreign keys off
+CREATE TABLE events (id int PRIMARY KEY); CREATE TABLE tickets (id int PRIMARY KEY, event int REFERENCES events DEFERRABLE, note text);
+  INSERT INTO events VALUES (1);
+--> CREATE TABLE
+--> CREATE TABLE
+--> INSERT 0 1
+SET session_replication_role = replica; INSERT INTO tickets VALUES (0, 99); RESET session_replication_role;
+--> SET
+--> INSERT 0 1
+--> RESET
+INSERT INTO tickets SELECT n, 1, repeat('x', 100) FROM generate_series(1, 2000) n;
+--> INSERT 0 2000
+BEGIN; SET CONSTRAINTS ALL DEFERRED; INSERT INTO tickets SELECT -n, 1, repeat('x', 100) FROM generate_series(1, 2000) n; COMMIT;
+--> BEGIN
+--> SET CONSTRAINTS
+--> INSERT 0 2000
+--> COMMIT
+INSERT INTO tickets SELECT n, CASE n WHEN 4000 THEN 99 ELSE 1 END, repeat('x', 100) FROM generate_series(3001, 5000) n;
+--> ERROR 23503

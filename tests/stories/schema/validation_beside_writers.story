@@ -97,3 +97,111 @@ UPDATE old_orders SET n = 7;
 SELECT * FROM old_orders;
 --> id:int4 | n:int4
 --> 1 | 7
+
+=== a_partition_goes_beside_new_children_of_the_others
+-- Fixed (S4): the change read the whole referring table, and failed if that was written meanwhile.
+\except rc-postgresql: the change and the writer wait for each other
+\except postgres: the change and the writer wait for each other
+CREATE TABLE orders (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE log (id int);
+  CREATE TABLE orders_0 PARTITION OF orders FOR VALUES FROM (MINVALUE) TO (10); CREATE TABLE orders_1 PARTITION OF orders FOR VALUES FROM (10) TO (20);
+  CREATE TABLE orders_2 PARTITION OF orders FOR VALUES FROM (20) TO (30); CREATE TABLE orders_3 PARTITION OF orders FOR VALUES FROM (30) TO (MAXVALUE);
+  CREATE TABLE tickets (id int PRIMARY KEY, order_id bigint REFERENCES orders); CREATE INDEX ON tickets (order_id);
+  INSERT INTO orders VALUES (1), (20), (30);
+--> CREATE TABLE
+--> CREATE TABLE
+--> CREATE TABLE
+--> CREATE TABLE
+--> CREATE TABLE
+--> CREATE TABLE
+--> CREATE TABLE
+--> CREATE INDEX
+--> INSERT 0 3
+BEGIN; SELECT count(*) FROM log;
+--> BEGIN
+--> count:int8
+--> 0
+[b] INSERT INTO tickets VALUES (1, 30);
+--> INSERT 0 1
+DROP TABLE orders_0; ALTER TABLE orders DETACH PARTITION orders_1; COMMIT;
+--> DROP TABLE
+--> ALTER TABLE
+--> COMMIT
+-- A child of its own still keeps it.
+BEGIN; SELECT count(*) FROM log;
+--> BEGIN
+--> count:int8
+--> 0
+[b] INSERT INTO tickets VALUES (2, 20);
+--> INSERT 0 1
+ALTER TABLE orders DETACH PARTITION orders_2; COMMIT;
+--> ERROR 40001
+ROLLBACK;
+--> ROLLBACK
+ALTER TABLE orders DETACH PARTITION orders_2;
+--> ERROR 23503
+ALTER TABLE orders ATTACH PARTITION orders_1 FOR VALUES FROM (10) TO (20);
+--> ALTER TABLE
+BEGIN; SELECT count(*) FROM log;
+--> BEGIN
+--> count:int8
+--> 0
+[b] INSERT INTO orders VALUES (10); INSERT INTO tickets VALUES (3, 10);
+--> INSERT 0 1
+--> INSERT 0 1
+ALTER TABLE orders DETACH PARTITION orders_1; COMMIT;
+--> ERROR 40001
+
+=== the_children_of_a_partition_are_found_under_any_bounds
+CREATE TABLE orders (shop text, id int, PRIMARY KEY (id, shop)) PARTITION BY LIST (shop);
+  CREATE TABLE north PARTITION OF orders FOR VALUES IN ('a', 'Z', NULL); CREATE TABLE rest PARTITION OF orders DEFAULT;
+  CREATE TABLE south PARTITION OF orders FOR VALUES IN ('b') PARTITION BY RANGE (id, shop);
+  CREATE TABLE south_1 PARTITION OF south FOR VALUES FROM (0, 'b') TO (5, 'c'); CREATE TABLE south_2 PARTITION OF south FOR VALUES FROM (5, 'c') TO (9, 'a');
+  CREATE TABLE tickets (id int, shop varchar COLLATE "en-x-icu", FOREIGN KEY (shop, id) REFERENCES orders (shop, id)); CREATE INDEX ON tickets (shop); CREATE INDEX ON tickets (id);
+  INSERT INTO orders VALUES ('Z', 1), ('x', 1), ('b', 5), ('b', 6); INSERT INTO tickets VALUES (1, 'Z'), (1, 'x'), (5, 'b');
+--> CREATE TABLE
+--> CREATE TABLE
+--> CREATE TABLE
+--> CREATE TABLE
+--> CREATE TABLE
+--> CREATE TABLE
+--> CREATE TABLE
+--> CREATE INDEX
+--> CREATE INDEX
+--> INSERT 0 4
+--> INSERT 0 3
+ALTER TABLE orders DETACH PARTITION north;
+--> ERROR 23503
+ALTER TABLE orders DETACH PARTITION rest;
+--> ERROR 23503
+ALTER TABLE orders DETACH PARTITION south;
+--> ERROR 23503
+ALTER TABLE south DETACH PARTITION south_1;
+--> ERROR 23503
+ALTER TABLE south DETACH PARTITION south_2;
+--> ALTER TABLE
+
+=== a_foreign_key_on_a_new_empty_column_reads_no_row
+-- Fixed (S4): the change read the whole table, and failed if that was written meanwhile.
+CREATE TABLE promos (id int PRIMARY KEY, code int, UNIQUE (id, code)); CREATE TABLE tickets (id int PRIMARY KEY); INSERT INTO tickets VALUES (1);
+--> CREATE TABLE
+--> CREATE TABLE
+--> INSERT 0 1
+BEGIN; SELECT count(*) FROM promos;
+--> BEGIN
+--> count:int8
+--> 0
+[b] INSERT INTO tickets VALUES (2);
+--> INSERT 0 1
+ALTER TABLE tickets ADD promo int REFERENCES promos; COMMIT;
+--> ALTER TABLE
+--> COMMIT
+INSERT INTO tickets VALUES (3, 99);
+--> ERROR 23503
+ALTER TABLE tickets ADD voucher int DEFAULT 99 REFERENCES promos;
+--> ERROR 23503
+ALTER TABLE tickets ADD voucher int DEFAULT 99 + 0 * random() REFERENCES promos;
+--> ERROR 23503
+ALTER TABLE tickets ADD code int, ADD FOREIGN KEY (id, code) REFERENCES promos (id, code) MATCH FULL;
+--> ERROR 23503
+ALTER TABLE tickets ADD code int, ADD FOREIGN KEY (id, code) REFERENCES promos (id, code);
+--> ALTER TABLE

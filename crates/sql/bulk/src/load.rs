@@ -19,8 +19,8 @@ use context::failure::{Failure, Outcome};
 use context::{Context, table_locks};
 use ddl::stage::Stage;
 use executor::{
-    Change, Changes, CopiedParents, Execution, Reservation, TableReader, apply, change_list, first_key,
-    is_of_a_row,
+    Change, Changes, CopiedOrphans, CopiedParents, Execution, Reservation, TableReader, apply, change_list,
+    first_key, is_of_a_row,
 };
 use planner::bind::Binder;
 use planner::plan::{Action, Layout, Node, Program};
@@ -372,7 +372,7 @@ impl<'a> Load<'a> {
         let Load { context, transaction, layout, .. } = self;
         let (Replacement { mut stage, mut catalog, old_rows, .. }, old_storage) =
             (replacement, layout.indexes[0].storage);
-        let mut copied_after = None;
+        let (mut copied_after, mut orphans) = (None, CopiedOrphans::default());
         if old_rows == Some(OldRows::ToBeCopied) {
             // A consumer is sent only the new rows, and tells them from the copies by when they were staged.
             if change_list::is_watched(context, transaction, &layout.table) {
@@ -381,7 +381,8 @@ impl<'a> Load<'a> {
             stage.are_rows_new = false;
             transaction.require_table(old_storage);
             transaction.note_copy(TableId(catalog.table(layout.table.oid).indexes[0].storage), old_storage);
-            copy_into(&mut stage, transaction, layout, Reading::Untracked).await?;
+            let note = async |rows: &[Vec<Value>]| orphans.note(context, transaction, layout, rows).await;
+            copy_into(&mut stage, transaction, layout, Reading::Untracked, note).await?;
         } else {
             replace_empty(context, &mut catalog, layout);
         }
@@ -394,8 +395,14 @@ impl<'a> Load<'a> {
         // The parents of rows that were only copied must stay free.
         let locks_parents =
             transaction.isolation() == Isolation::ReadCommitted && old_rows == Some(OldRows::None);
-        ddl::check_loaded_rows(context, transaction, layout.table.oid, self.wait().filter(|_| locks_parents))
-            .await
+        ddl::check_loaded_rows(
+            context,
+            transaction,
+            layout.table.oid,
+            &orphans,
+            self.wait().filter(|_| locks_parents),
+        )
+        .await
     }
 }
 
@@ -415,15 +422,17 @@ fn adopt_copy(
     Ok(())
 }
 
-/// Gives `stage` every row that the transaction sees in the storage of `old`.
+/// Gives `stage` every row that the transaction sees in the storage of `old`, and lets `note` see them too.
 async fn copy_into(
     stage: &mut Stage<'_>,
     transaction: &Transaction,
     old: &Layout,
     reading: Reading,
+    mut note: impl AsyncFnMut(&[Vec<Value>]) -> Outcome<()>,
 ) -> Outcome<()> {
     let mut reader = TableReader::new(old, reading);
     while let Some(rows) = stage.alongside(reader.next(transaction, old)).await? {
+        stage.alongside(note(&rows)).await?;
         for row in &rows {
             stage.push(row).await?;
         }

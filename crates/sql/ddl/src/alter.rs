@@ -219,12 +219,7 @@ impl Editor<'_> {
                 }
                 // A validation that is under way has passed some rows by their old values.
                 if key.validity != Validity::NotValid && alteration.recomputed.iter().any(joins) {
-                    self.tasks.push(Task::Validate {
-                        table: child.oid,
-                        constraint: key.oid,
-                        is_new: false,
-                        former_parent: None,
-                    });
+                    self.tasks.push(Task::Validate { table: child.oid, constraint: key.oid, is_new: false });
                 }
             }
         }
@@ -308,12 +303,7 @@ impl Editor<'_> {
                 {
                     key.validity = Validity::Validating(self.catalog.allocate_oid());
                 }
-                self.tasks.push(Task::Validate {
-                    table: table.oid,
-                    constraint,
-                    is_new: false,
-                    former_parent: None,
-                });
+                self.tasks.push(Task::Validate { table: table.oid, constraint, is_new: false });
             }
             AtReplicaIdentity => {
                 let identity = unpack!(definition()?, ReplicaIdentityStmt)?.identity_type.as_str();

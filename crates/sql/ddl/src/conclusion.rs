@@ -7,9 +7,11 @@ use catalog::{Catalog, Object, Oid, Table, Validity};
 use context::Context;
 use context::failure::{Failure, Outcome};
 use transaction::Transaction;
+use types::code;
 
 use super::drop::remove_part;
 use super::task::{Premise, Task, given_up, mark_done, own_catalog, stop_validating};
+use super::writers::Manner;
 use super::{Editor, Unfinished, rewrite, writers};
 
 /// What the taking away of a change has found.
@@ -19,6 +21,15 @@ enum Found {
     Unfinished,
     /// Somebody else has changed the table, before or after the change could have been applied.
     Nothing,
+}
+
+/// A session, whose client may cancel its statement or have given it a time limit.
+pub trait Interruptible {
+    /// Fails `work` with 57014 then.
+    fn until_interrupted<T>(
+        &self,
+        work: impl Future<Output = Outcome<T>>,
+    ) -> impl Future<Output = Outcome<T>>;
 }
 
 impl Unfinished {
@@ -32,10 +43,21 @@ impl Unfinished {
     }
 
     /// Puts to use what [`Self::scan`] has finished, or removes what it could not.
-    pub async fn conclude(&self, context: &Context, scanned: Outcome<Premise>) -> Outcome<()> {
-        // Without table locks, the scan has done all the waiting, where a client can cancel it.
-        self.task.conclude(context, scanned, self.is_concurrent && context.locks_keys()).await
+    pub async fn conclude(
+        &self,
+        context: &Context,
+        session: &impl Interruptible,
+        scanned: Outcome<Premise>,
+    ) -> Outcome<()> {
+        self.task.conclude(context, session, scanned, Manner::after_scan(context, self.is_concurrent)).await
     }
+}
+
+/// Whether it has ended a wait, which must then not begin again.
+fn ends_waiting(failure: &Failure) -> bool {
+    let codes = [code::QUERY_CANCELED, code::DEADLOCK_DETECTED];
+    failure.is_lock_not_available()
+        || matches!(failure, Failure::Sql(error) if codes.contains(&error.code.as_str()))
 }
 
 impl Task {
@@ -52,25 +74,40 @@ impl Task {
     async fn conclude(
         &self,
         context: &Context,
+        session: &impl Interruptible,
         scanned: Outcome<Premise>,
-        is_concurrent: bool,
+        manner: Manner,
     ) -> Outcome<()> {
         let part = self.part().expect("only a part is built online");
         let (services, mut is_in_doubt) = (&context.services, false);
         let mut done = match scanned {
             Ok(premise) => {
                 let apply = async |transaction: &Transaction| {
-                    self.apply(context, transaction, part, premise, is_concurrent).await
+                    let work = Box::pin(self.apply(context, transaction, part, premise, manner));
+                    session.until_interrupted(work).await
                 };
                 services.patiently_noting_doubt(apply, &mut is_in_doubt).await
             }
             Err(failure) => Err(failure),
         };
-        if done.is_err() {
-            let withdraw = async |transaction: &Transaction| {
-                self.withdraw(context, transaction, part, is_in_doubt, is_concurrent).await
+        if let Err(failure) = &done {
+            let mut found = None;
+            if !ends_waiting(failure) {
+                let withdraw = async |transaction: &Transaction| {
+                    let work = Box::pin(self.withdraw(context, transaction, part, is_in_doubt, manner));
+                    session.until_interrupted(work).await
+                };
+                found = Some(services.patiently(withdraw).await)
+                    .filter(|it| !it.as_ref().is_err_and(ends_waiting));
+            }
+            let in_haste = async |transaction: &Transaction| {
+                Box::pin(self.withdraw(context, transaction, part, is_in_doubt, Manner::Hurried)).await
             };
-            match services.patiently(withdraw).await {
+            let found = match found {
+                Some(found) => found,
+                None => services.patiently(in_haste).await,
+            };
+            match found {
                 Ok(Found::Applied) => done = Ok(()),
                 Ok(Found::Nothing) | Err(_) if is_in_doubt => {
                     done = Err(transaction::Error::OutcomeUnknown.into())
@@ -107,7 +144,7 @@ impl Task {
         transaction: &Transaction,
         part: Oid,
         premise: Premise,
-        is_concurrent: bool,
+        manner: Manner,
     ) -> Outcome<()> {
         let catalog = own_catalog(context, transaction).await?;
         context.state.borrow_mut().catalog = catalog.clone();
@@ -116,7 +153,7 @@ impl Task {
             return Ok(());
         }
         let mut editor = Editor::new(context, transaction);
-        editor.is_concurrent = is_concurrent;
+        editor.manner = manner;
         if let Task::Mirror { statement, .. } = self {
             return rewrite::finish(&mut editor, part, statement, |after| self.is_applied(after, part)).await;
         }
@@ -144,7 +181,7 @@ impl Task {
         transaction: &Transaction,
         part: Oid,
         may_be_applied: bool,
-        is_concurrent: bool,
+        manner: Manner,
     ) -> Outcome<Found> {
         let catalog = own_catalog(context, transaction).await?;
         context.state.borrow_mut().catalog = catalog.clone();
@@ -162,7 +199,7 @@ impl Task {
             return Ok(Found::Nothing);
         }
         let mut editor = Editor::new(context, transaction);
-        editor.is_concurrent = is_concurrent;
+        editor.manner = manner;
         editor.catalog.put(table);
         editor.publish().await.map(|()| Found::Unfinished)
     }

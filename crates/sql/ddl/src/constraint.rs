@@ -199,7 +199,6 @@ impl Editor<'_> {
             table: table.oid,
             constraint: oid,
             is_new: true,
-            former_parent: None,
         }));
         Ok(())
     }

@@ -76,6 +76,7 @@ use protocol::{ClusterVersion, HashSet, Key, TableId};
 use transaction::{LockMode, Transaction, Wait};
 use types::{Error, Result, code};
 
+pub use self::conclusion::Interruptible;
 pub use self::constraint::await_namesake;
 pub use self::namesakes::note_lost_names;
 pub use self::share::commit_within_shares;
@@ -85,6 +86,7 @@ pub use self::task::check_loaded_rows;
 pub use self::temporary::prepare_commit;
 
 use self::rewrite::Rewriting;
+use self::writers::Manner;
 
 const LONGEST_NAME: usize = 63;
 /// What it takes to find, copy and put back a small object, in units of [`governor::work`].
@@ -106,8 +108,7 @@ struct Editor<'a> {
     tasks: Vec<Task>,
     /// The statement may leave its tasks until after its commit.
     online: bool,
-    /// It stands alone, and lets its table's [writers](writers) go first.
-    is_concurrent: bool,
+    manner: Manner,
     /// The partitioned table that the statement has named with ONLY. Its new indexes are not for its partitions.
     only: Option<Oid>,
     rewriting: Rewriting,
@@ -179,7 +180,8 @@ pub async fn run(
     if occasion == Occasion::AloneAgain {
         editor.rewriting = Rewriting::Beginning;
     }
-    editor.is_concurrent = is_alone && writers::is_concurrent(statement);
+    let is_concurrent = is_alone && writers::is_concurrent(statement);
+    editor.manner = if is_concurrent { Manner::Concurrent } else { Manner::Queueing };
     let aim = editor.aim_of(statement);
     let tag = match statement {
         Syntax::VacuumStmt(vacuum) => {
@@ -188,7 +190,7 @@ pub async fn run(
         }
         Syntax::ReindexStmt(reindex) => {
             require_alone(is_alone || !reindex_must_be_alone(reindex), "this form of REINDEX")?;
-            editor.online = occasion == Occasion::AloneAgain || editor.is_concurrent;
+            editor.online = occasion == Occasion::AloneAgain || is_concurrent;
             editor.reindex(reindex)?;
             if editor.tasks.is_empty() {
                 return Ok(("REINDEX", Vec::new()));
@@ -303,7 +305,7 @@ pub async fn run(
             Some(purpose) => Some(context.services.lease_part(transaction, purpose).await?),
             None => None,
         };
-        unfinished.push(Unfinished { task, is_concurrent: editor.is_concurrent, _lease: lease });
+        unfinished.push(Unfinished { task, is_concurrent, _lease: lease });
     }
     Ok((tag, unfinished))
 }
@@ -372,7 +374,7 @@ impl<'a> Editor<'a> {
             continued_sequences: HashSet::default(),
             tasks: Vec::new(),
             online: false,
-            is_concurrent: false,
+            manner: Manner::Queueing,
             only: None,
             truncated: BTreeMap::new(),
             old_rows_values: BTreeMap::new(),
@@ -408,6 +410,19 @@ impl<'a> Editor<'a> {
     /// It may ask for the statement to be run again, after waiting for oids or for a rival change.
     /// Rights are checked first, so a statement that is refused holds up nobody.
     async fn publish(&mut self) -> Outcome<()> {
+        let (context, transaction) = (self.context, self.transaction);
+        if !transaction.is_internal() || context.locks.are_none() {
+            return self.publish_edits().await;
+        }
+        // It waits on behalf of a session that has advisory locks. Those stay, so another try would be in the same deadlock.
+        transaction.set_presence(context.locks.presence());
+        let published = Box::pin(self.publish_edits()).await;
+        published.map_err(
+            |failure| if failure.is_deadlock() { failure.into_error(context).into() } else { failure },
+        )
+    }
+
+    async fn publish_edits(&mut self) -> Outcome<()> {
         let before = self.context.catalog();
         if before.objects().eq(self.catalog.objects()) && self.tasks.is_empty() {
             return Ok(());
@@ -427,6 +442,7 @@ impl<'a> Editor<'a> {
         self.enforce_later_keys(&before)?;
         self.require_whole_families_published()?;
         self.carry_rows_over(&before)?;
+        self.tasks.retain(|task| !task.is_needless(&before, &self.catalog));
         self.settle_sql(&before)?;
         self.keep_doubtful_bodies(&before)?;
         self.check_families(&before)?;

@@ -2,6 +2,9 @@
 
 mod check;
 mod conform;
+mod departure;
+
+pub use self::departure::Departure;
 
 use catalog::{
     BoundValue, Column, ColumnState, Generated, KeySource, Object, Oid, PartitionBound, PartitionStrategy,

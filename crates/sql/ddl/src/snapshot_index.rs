@@ -22,6 +22,7 @@ use transaction::{ChangedKeys, Reading, Transaction};
 use types::Value;
 
 use super::task::{Protection, Task, given_up, layout_of, load_entries, own_catalog, place_of_index};
+use super::writers::Manner;
 use super::{Editor, writers};
 use crate::stage::{Stage, keys_of};
 
@@ -142,7 +143,7 @@ impl SnapshotIndex<'_> {
                 lease.end(transaction)?;
             }
             let mut editor = Editor::new(context, transaction);
-            editor.is_concurrent = self.is_concurrent && context.locks_keys();
+            editor.manner = Manner::after_scan(context, self.is_concurrent);
             editor.catalog.put(table);
             editor.publish().await.map(|()| true)
         };

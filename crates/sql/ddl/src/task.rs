@@ -16,8 +16,9 @@ use context::stale::layout_to_fill;
 use context::survey::Work;
 use context::{Context, ShownProgress, Side, pace};
 use executor::{
-    Batches, Excluder, Execution, TableReader, Validation, checks_of_copies, complete_copy, complete_row,
-    copy_old_rows, duplicate_in_new_index, key_of_child, require_parents_at, unique_violation, verify,
+    Batches, CopiedOrphans, Excluder, Execution, TableReader, Validation, checks_of_copies, complete_copy,
+    complete_row, copy_old_rows, duplicate_in_new_index, key_of_child, require_parents_at, unique_violation,
+    verify,
 };
 use futures_util::future::try_join_all;
 use parser::ast;
@@ -31,6 +32,7 @@ use transaction::runs::Record;
 use transaction::{Reading, Transaction};
 use types::{Error, Value, code};
 
+use super::partition::Departure;
 use super::reindex::Replaced;
 use crate::snapshot_index::SnapshotIndex;
 use crate::stage::{Buffer, Stage};
@@ -59,9 +61,9 @@ pub enum Task {
         constraint: Oid,
         /// If it fails, the constraint goes.
         is_new: bool,
-        /// For a key whose parent loses partitions: that table as it was. Old orphans do not count.
-        former_parent: Option<Rc<Layout>>,
     },
+    /// See that no row of `table` refers by its `key` to a partition that has left the parent. Old orphans do not count.
+    Release { table: Oid, key: Oid, departure: Departure },
     NotNull {
         table: Oid,
         column: usize,
@@ -143,6 +145,7 @@ impl Task {
         match self {
             Task::Fill { table, .. }
             | Task::Validate { table, .. }
+            | Task::Release { table, .. }
             | Task::NotNull { table, .. }
             | Task::Mirror { table, .. } => *table,
             Task::Rewrite { old, .. } => old.table.oid,
@@ -156,7 +159,7 @@ impl Task {
             | Task::Validate { constraint: oid, .. }
             | Task::Mirror { successor: oid, .. } => Some(oid),
             Task::NotNull { stand_in, .. } => stand_in,
-            Task::Rewrite { .. } => None,
+            Task::Rewrite { .. } | Task::Release { .. } => None,
         }
     }
 
@@ -184,6 +187,23 @@ impl Task {
         })
     }
 
+    /// Whether it validates a foreign key that every old row passes, by the NULL that it has in a column added since `before`.
+    pub(super) fn is_needless(&self, before: &Catalog, after: &Catalog) -> bool {
+        let Task::Validate { table, constraint, .. } = *self else { return false };
+        let [Some(Object::Table(old)), Some(Object::Table(new))] = [before, after].map(|it| it.get(table))
+        else {
+            return false;
+        };
+        let is_null =
+            |&place: &usize| place >= old.columns.len() && new.columns[place].missing_value.is_none();
+        let is_passed = |key: &ForeignKey| match key.match_full {
+            true => key.columns.iter().all(is_null),
+            false => key.columns.iter().any(is_null),
+        };
+        old.indexes[0].storage == new.indexes[0].storage
+            && new.foreign_keys.iter().any(|key| key.oid == constraint && is_passed(key))
+    }
+
     /// A reader of the columns that the task looks at.
     pub(super) fn reader(&self, layout: &Layout, reading: Reading) -> TableReader {
         let mut places = layout.key.clone();
@@ -200,7 +220,9 @@ impl Task {
                 places.extend(layout.table.foreign_keys.iter().flat_map(|key| &key.columns));
             }
             Task::NotNull { column, .. } => places.push(column),
-            Task::Rewrite { .. } | Task::Mirror { .. } => places.extend(0..layout.width()),
+            Task::Rewrite { .. } | Task::Mirror { .. } | Task::Release { .. } => {
+                places.extend(0..layout.width())
+            }
         }
         TableReader::new(layout, reading).wanting(places.into_iter().map(|place| place as u16).collect())
     }
@@ -224,9 +246,11 @@ impl Task {
         transaction.expect_writes();
         if let Task::Rewrite { old, values } = self {
             return rewrite(context, transaction, old, values).await;
+        } else if let Task::Release { table, key, departure } = self {
+            return Box::pin(departure.require_no_children(context, transaction, table, key)).await;
         }
         let (layout, _shown) = (layout_of(context, self.table())?, self.show(context, false));
-        let is_upheld = upholds && matches!(self, Task::Validate { former_parent: None, .. });
+        let is_upheld = upholds && matches!(self, Task::Validate { .. });
         if !is_upheld {
             context.require_storage(transaction, layout.indexes[0].storage);
         }
@@ -236,14 +260,13 @@ impl Task {
                     .await
                     .map_err(|failure| self.locate(context, failure))
             }
-            Task::Validate { constraint, ref former_parent, .. }
+            Task::Validate { constraint, .. }
                 if let Some(key) = layout.table.foreign_keys.iter().find(|key| key.oid == constraint) =>
             {
                 if is_upheld {
                     return self.validate_upheld_key(context, transaction, &layout, key).await;
                 }
-                let validation = Validation::new(key, false).sparing_orphans_of(former_parent.clone());
-                validate_keys(context, transaction, &layout, vec![validation]).await
+                validate_keys(context, transaction, &layout, vec![Validation::new(key, false)]).await
             }
             _ => {
                 let mut reader = self.reader(&layout, Reading::Untracked);
@@ -529,7 +552,7 @@ impl Task {
                 return Err(Error::new(code::NOT_NULL_VIOLATION, message).into());
             }
             Task::Mirror { .. } => copy_old_rows(context, transaction, layout, rows).await?,
-            Task::NotNull { .. } | Task::Rewrite { .. } => {}
+            Task::NotNull { .. } | Task::Rewrite { .. } | Task::Release { .. } => {}
         }
         Ok(())
     }
@@ -731,13 +754,16 @@ pub async fn check_loaded_rows(
     context: &Context,
     transaction: &Transaction,
     table: Oid,
+    orphans: &CopiedOrphans,
     wait: Option<transaction::Wait>,
 ) -> Outcome<()> {
     let layout = layout_of(context, table)?;
     validate_exclusions(context, transaction, &layout, 0..layout.indexes.len(), true).await?;
     let keys =
         layout.table.foreign_keys.iter().filter(|key| context.enforces(&layout.table, key, Side::Child));
-    let keys = Vec::from_iter(keys.map(|key| Validation::new(key, context.is_deferred(key)).locking(wait)));
+    let keys = Vec::from_iter(
+        keys.map(|key| Validation::new(key, context.is_deferred(key)).sparing(orphans).locking(wait)),
+    );
     if keys.is_empty() { Ok(()) } else { validate_keys(context, transaction, &layout, keys).await }
 }
 
@@ -750,7 +776,7 @@ async fn validate_keys(
     let mut reader = TableReader::new(layout, Reading::Untracked);
     while let Some(rows) = reader.next(transaction, layout).await? {
         for validation in &mut validations {
-            validation.check(context, transaction, &layout.table, &rows).await?;
+            validation.check(context, transaction, layout, &rows).await?;
         }
     }
     Ok(())

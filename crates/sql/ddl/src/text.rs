@@ -150,7 +150,7 @@ impl Editor<'_> {
                 let values = successor_values(&self.binder(), table, successor)?;
                 (&successor.table, self.computed_by_rewrite(before, table, &successor.table, &values)?)
             }
-            Task::NotNull { .. } => return Ok(()),
+            Task::NotNull { .. } | Task::Release { .. } => return Ok(()),
         };
         let object = Object::Table(table.clone());
         for (holder, sql) in governor::paced(table.sql()) {

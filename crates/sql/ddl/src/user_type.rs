@@ -253,12 +253,7 @@ impl Editor<'_> {
             let was_valid = known.is_some_and(|check| check.validated);
             self.tasks.extend((is_valid && !was_valid).then_some(match name.is_empty() {
                 true => Task::NotNull { table: table.oid, column: place, stand_in: None },
-                false => Task::Validate {
-                    table: table.oid,
-                    constraint: oid,
-                    is_new: known.is_none(),
-                    former_parent: None,
-                },
+                false => Task::Validate { table: table.oid, constraint: oid, is_new: known.is_none() },
             }));
             let copied = Some(DomainConstraint { column: place, is_not_null: name.is_empty() });
             add_check(

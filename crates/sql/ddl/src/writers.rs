@@ -19,6 +19,23 @@ use super::Editor;
 /// The writers that have begun during one wait are waited for in the next. A busy table always has some.
 const MOST_WAITS: usize = 3;
 
+/// How a change waits for the writers of its tables.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Manner {
+    Queueing,
+    /// It stands alone, and lets them go first.
+    Concurrent,
+    /// It cleans up after a statement whose client will wait no longer, and so gives up soon.
+    Hurried,
+}
+
+impl Manner {
+    /// For the later commits of an online change. Without table locks, its scan has done all the waiting.
+    pub(super) fn after_scan(context: &Context, is_concurrent: bool) -> Manner {
+        if is_concurrent && context.locks_keys() { Manner::Concurrent } else { Manner::Queueing }
+    }
+}
+
 /// Whether PostgreSQL lets the table's writers go on beside `statement`, although here they may have to notice it.
 pub(super) fn is_concurrent(statement: &Syntax) -> bool {
     match statement {
@@ -80,11 +97,13 @@ impl Editor<'_> {
         let (context, transaction) = (self.context, self.transaction);
         let lock =
             |wait| table_locks::lock_all(context, transaction, locked, Mode::AccessExclusiveLock, wait);
-        // A writer might come to wait for what it holds, and no search for deadlocks would see that.
-        if !self.is_concurrent || transaction.locks_held() > 0 {
-            return lock(context.lock_wait()).await;
-        }
         let mut stay = timing::STALL + timing::transfer_time(context.services.database.distance());
+        match self.manner {
+            Manner::Hurried => return lock(Wait::For(stay)).await,
+            // A writer might come to wait for what it holds, and no search for deadlocks would see that.
+            Manner::Concurrent if transaction.locks_held() == 0 => {}
+            _ => return lock(context.lock_wait()).await,
+        }
         let deadline = lock_deadline(context);
         loop {
             await_writers_until(context, tables, deadline).await?;

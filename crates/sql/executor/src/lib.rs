@@ -33,7 +33,7 @@ pub use self::write::deferred::check_deferred;
 pub use self::write::exclusion::{Excluder, discharge_rows_without_rivals};
 pub use self::write::first_error::is_of_a_row;
 pub use self::write::foreign::{
-    CopiedParents, Parents, Validation, key_of_child, require_parents_at, verify,
+    CopiedOrphans, CopiedParents, Parents, Validation, key_of_child, require_parents_at, verify,
 };
 pub use self::write::mirror::{
     carried_values, checks_of_copies, copy_old_rows, is_carried, successor_values,

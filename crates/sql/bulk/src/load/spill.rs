@@ -182,7 +182,7 @@ impl Copied {
             transaction.note_copy(layout.indexes[0].storage, old.indexes[0].storage);
         }
         // The caller has the commit validate the whole table.
-        copy_into(&mut stage, transaction, &old, Reading::Schema).await?;
+        copy_into(&mut stage, transaction, &old, Reading::Schema, async |_| Ok(())).await?;
         // Only the commit of a transaction with a lease looks at the storage that it has replaced.
         stage.finish_staged().await?;
         if self.is_empty {

@@ -14,7 +14,7 @@ use parser::refuse;
 use planner::bind::{Binder, Subject};
 use types::{Error, Result, code};
 
-use super::invalid_table;
+use super::{Departure, invalid_table};
 use crate::constraint::add_check;
 use crate::{Editor, Task};
 
@@ -68,24 +68,19 @@ impl Editor<'_> {
                     table,
                     constraint: table,
                     is_new: false,
-                    former_parent: None,
                 }));
             }
         }
-        if !known.is_subset(&kept) {
-            for (child, key) in self.catalog.references_to(parent.oid) {
-                let may_have_orphans =
-                    table_in(before, child.oid).is_some_and(|it| it.foreign_keys.contains(key));
-                let former =
-                    || Binder::new(self.context, before).layout_for_statement(before.table(key.parent));
-                let former_parent = may_have_orphans.then(former).transpose()?;
-                self.tasks.push(Task::Validate {
-                    table: child.oid,
-                    constraint: key.oid,
-                    is_new: false,
-                    former_parent,
-                });
+        let departed = Vec::from_iter(known.difference(&kept).copied());
+        for (child, key) in self.catalog.references_to(parent.oid).filter(|_| !departed.is_empty()) {
+            // A key that is new or has changed is validated as a whole.
+            if table_in(before, child.oid).is_none_or(|it| !it.foreign_keys.contains(key)) {
+                self.tasks.push(Task::Validate { table: child.oid, constraint: key.oid, is_new: false });
+                continue;
             }
+            let former = Binder::new(self.context, before).layout_for_statement(before.table(key.parent))?;
+            let departure = Departure::of(before, &departed, former)?;
+            self.tasks.push(Task::Release { table: child.oid, key: key.oid, departure });
         }
         Ok(())
     }
@@ -267,12 +262,7 @@ impl Editor<'_> {
 
     fn validate_if(&mut self, is_due: bool, table: &Table, constraint: Oid) {
         if is_due && self.context.catalog().get(table.oid).is_some() {
-            self.tasks.push(Task::Validate {
-                table: table.oid,
-                constraint,
-                is_new: true,
-                former_parent: None,
-            });
+            self.tasks.push(Task::Validate { table: table.oid, constraint, is_new: true });
         }
     }
 }

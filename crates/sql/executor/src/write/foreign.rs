@@ -41,7 +41,7 @@ pub use self::copied::CopiedParents;
 pub(crate) use self::inserted::insert_children;
 pub use self::loaded::Parents;
 use self::moves::{moves_of_children, moves_of_parents, seen_by, stored_moves};
-pub use self::orphans::require_parents_at;
+pub use self::orphans::{CopiedOrphans, require_parents_at};
 pub use self::padded::key_of_child;
 pub(super) use self::sharing::request_for as request_parent_locks;
 use super::apply::{Change, Changes, MOST_PREFETCHED, complete_update, write};
@@ -391,6 +391,7 @@ pub struct Validation<'a> {
     /// The parents that have been required one by one. `None` once all of their index is required.
     required: Option<Keys>,
     former_parent: Option<Rc<Layout>>,
+    copied_orphans: Option<&'a CopiedOrphans>,
     /// Present if the parents are to be locked too.
     wait: Option<Wait>,
 }
@@ -422,12 +423,23 @@ impl Protection {
 
 impl<'a> Validation<'a> {
     pub fn new(key: &'a ForeignKey, is_deferred: bool) -> Validation<'a> {
-        Validation { key, is_deferred, required: Some(Keys::new()), former_parent: None, wait: None }
+        Validation {
+            key,
+            is_deferred,
+            required: Some(Keys::new()),
+            former_parent: None,
+            copied_orphans: None,
+            wait: None,
+        }
     }
 
     /// Passes over the rows that had no parent even before their parents' table lost some partitions.
-    pub fn sparing_orphans_of(self, former_parent: Option<Rc<Layout>>) -> Validation<'a> {
-        Validation { former_parent, ..self }
+    pub fn sparing_orphans_of(self, former_parent: Rc<Layout>) -> Validation<'a> {
+        Validation { former_parent: Some(former_parent), ..self }
+    }
+
+    pub fn sparing(self, orphans: &'a CopiedOrphans) -> Validation<'a> {
+        Validation { copied_orphans: Some(orphans), ..self }
     }
 
     /// With a `wait`, it locks as many of the parents as bulk work may, unless the key is deferred. That may move the snapshot.
@@ -439,14 +451,15 @@ impl<'a> Validation<'a> {
         &mut self,
         context: &Context,
         transaction: &Transaction,
-        child: &Rc<Table>,
+        layout: &Layout,
         rows: &[Vec<Value>],
     ) -> Outcome<()> {
-        let key = self.key;
+        let (key, child) = (self.key, &layout.table);
         if self.required.take_if(|required| required.len() > MOST_REQUIRED_PARENTS).is_some() {
             require_all_parents(context, transaction, key);
         }
-        let mut keys: Keys = rows.iter().map(|row| key_of_child(key, row)).collect();
+        let rows = rows.iter().filter(|row| !self.copied_orphans.is_some_and(|it| it.has(key, layout, row)));
+        let mut keys: Keys = rows.map(|row| key_of_child(key, row)).collect();
         if let Some(former) = &self.former_parent {
             keys = orphans::with_former_parents(context, transaction, key, former, keys).await?;
         }

@@ -213,7 +213,7 @@ impl Session {
                     Ok(()) => self.interruptible(task.scan(&self.context)).await,
                     Err(failure) => Err(failure),
                 };
-                outcome = task.conclude(&self.context, done).await;
+                outcome = task.conclude(&self.context, self, done).await;
             }
             // A build that has failed has been removed, so the statement may be sent again.
             outcome.inspect_err(|_| self.has_committed = has_committed)?;
@@ -479,5 +479,14 @@ impl Session {
         )
         .await?;
         Ok("SET CONSTRAINTS")
+    }
+}
+
+impl ddl::Interruptible for Session {
+    fn until_interrupted<T>(
+        &self,
+        work: impl Future<Output = Outcome<T>>,
+    ) -> impl Future<Output = Outcome<T>> {
+        self.interruptible(work)
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use catalog::{ForeignKey, Table, Validity};
+use catalog::{ForeignKey, Oid, Table, Validity};
 use context::failure::Outcome;
 use context::{Context, Side};
 use planner::plan::Layout;
@@ -12,13 +12,48 @@ use protocol::{Key, TableId};
 use transaction::{Reading, Transaction};
 use types::Value;
 
-use super::{Keys, key_of_child, keys_in, parent_keys, require_unmixed, seen_by, violation};
+use super::{
+    Keys, is_mixed, key_of, key_of_child, keys_in, parent_keys, require_unmixed, seen_by, violation,
+};
 use crate::{Change, Changes, Execution};
 
 /// Whether `key` may have orphans that the transaction could know of. Those that others have left under a valid key do not
 /// count, or every second update of a row would have to read its parents.
 pub fn may_exist(context: &Context, key: &ForeignKey) -> bool {
     key.validity == Validity::NotValid || context.has_skipped_keys()
+}
+
+/// Those among the rows that a load copies, each by its foreign key and its primary key. The load is not to blame for them.
+#[derive(Default)]
+pub struct CopiedOrphans(BTreeSet<(Oid, Vec<Value>)>);
+
+impl CopiedOrphans {
+    /// Due before the table has its new storage.
+    pub async fn note(
+        &mut self,
+        context: &Context,
+        transaction: &Transaction,
+        layout: &Layout,
+        rows: &[Vec<Value>],
+    ) -> Outcome<()> {
+        for key in
+            layout.table.foreign_keys.iter().filter(|key| context.enforces(&layout.table, key, Side::Child))
+        {
+            let mut keys: Keys = governor::paced(rows).map(|row| key_of_child(key, row)).collect();
+            let mut broken: Keys = keys.extract_if(.., |values| values.iter().any(Value::is_null)).collect();
+            broken.retain(|values| key.match_full && is_mixed(values));
+            let found = transaction.get(&parent_keys(context, key, &keys)?, Reading::Schema).await?;
+            broken.extend(keys.into_iter().zip(found).filter(|it| it.1.is_none()).map(|it| it.0));
+            let orphans =
+                rows.iter().filter(|row| !broken.is_empty() && broken.contains(&key_of_child(key, row)));
+            self.0.extend(orphans.map(|row| (key.oid, key_of(&layout.key, row))));
+        }
+        Ok(())
+    }
+
+    pub(super) fn has(&self, key: &ForeignKey, layout: &Layout, row: &[Value]) -> bool {
+        !self.0.is_empty() && self.0.contains(&(key.oid, key_of(&layout.key, row)))
+    }
 }
 
 /// Fails if one of these `rows` has no parent by this `reading`. Nothing requires the parents to stay.
