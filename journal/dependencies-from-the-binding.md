@@ -25,6 +25,20 @@ The setting is imposed for each row only if some step of the body is not immutab
 
 For the same reason, a returned constant that cannot be converted is still inlined, under `Op::Uncaught`.
 
+## What inlining PL/pgSQL gains by itself
+
+Each function was counted over 100,000 rows, on release 0.5.0 with one gateway, on eight cores beside a busy machine. An unused variable keeps a copy of it from being inlined. The two ran in turn, and the times are in milliseconds.
+A bare `lower(word)` took 110, 84 and 72.
+
+| body | inlined | called |
+|---|---|---|
+| `IF` and two `RETURN`s | 99, 97, 114 | 252, 274, 259 |
+| A cast with a handler, which a tenth of the rows reach | 100, 99, 129 | 288, 318, 317 |
+| `SET search_path`, and an immutable step | 91, 103, 88 | 703, 608, 586 |
+| `SET search_path`, and a stable step | 102, 104, 91 | 653, 657, 590 |
+
+So a call costs about 2 µs, and 5 µs with a setting, and inlining makes such a scan 2.5 to 6 times as fast. It is also what lets the function stand in a table at all, and lets a query match its index. It stays.
+
 ## Leads that were no bugs
 
 - **A function that a body calls as `x.f`.** That form needs a relation in `FROM`, and such a body is never inlined, so no index can have it. The record would cover it anyway.

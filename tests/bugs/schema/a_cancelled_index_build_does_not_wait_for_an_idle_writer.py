@@ -13,7 +13,6 @@ Suggested fix: after an interruption, try the removal only briefly, and otherwis
 It showed in every run. 0.4.1 waits as long, and then finishes the index.
 Control: ON_POSTGRES=1. With CONTROL=1 the database has the default level, and the test holds.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time, depends on a race.
 from concurrent.futures import wait
 

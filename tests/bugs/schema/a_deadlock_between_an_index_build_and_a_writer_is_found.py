@@ -15,7 +15,6 @@ Suggested fix: let the internal transactions of an online change wait as their s
 It showed in every run. The default level holds. 0.4.1 has it too.
 Control: ON_POSTGRES=1. With CONTROL=1 the writer begins before the build, and the test holds.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from concurrent.futures import FIRST_COMPLETED, wait
 

@@ -14,7 +14,6 @@ Suggested fix: a key with a new column that has no default is valid from the sta
 It showed in every run, and 0.4.1 has it too.
 Control: ON_POSTGRES=1. With CONTROL=1 the column and its key are added by two statements, and the test holds.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time.
 from rig import *
 from _sale_beside_a_change import expect_both_to_go_on

@@ -15,7 +15,6 @@ Suggested fix: look only for children within the partition's bounds or with its 
 It showed in every run, and 0.4.1 has it too.
 Control: ON_POSTGRES=1. With CONTROL=1 the tickets have no foreign key, and the test holds.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time.
 from rig import *
 from _sale_beside_a_change import expect_both_to_go_on

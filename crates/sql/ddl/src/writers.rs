@@ -99,13 +99,19 @@ impl Editor<'_> {
             |wait| table_locks::lock_all(context, transaction, locked, Mode::AccessExclusiveLock, wait);
         let mut stay = timing::STALL + timing::transfer_time(context.services.database.distance());
         match self.manner {
+            Manner::Queueing => return lock(context.lock_wait()).await,
             Manner::Hurried => return lock(Wait::For(stay)).await,
-            // A writer might come to wait for what it holds, and no search for deadlocks would see that.
-            Manner::Concurrent if transaction.locks_held() == 0 => {}
-            _ => return lock(context.lock_wait()).await,
+            Manner::Concurrent => {}
         }
         let deadline = lock_deadline(context);
         loop {
+            // A writer might come to wait for what it holds, and no search for deadlocks would see that. A statement that is
+            // run again has no locks, but may have kept its grants.
+            if transaction.locks_held() > 0
+                || !locked.is_empty() && !transaction.granted_locks(None, 1).is_empty()
+            {
+                return lock(context.lock_wait()).await;
+            }
             await_writers_until(context, tables, deadline).await?;
             if locked.is_empty() {
                 return Ok(());

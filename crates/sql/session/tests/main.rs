@@ -58,6 +58,7 @@ mod tenants;
 mod timeouts;
 mod turns;
 mod upgrades;
+mod waiting_builds;
 
 #[test]
 fn every_file_of_tests_is_a_module() {

@@ -1,0 +1,20 @@
+# A cancelled index build went on waiting for a writer
+
+Found by the tester of schema changes, a model.
+
+## How it showed
+
+Under PostgreSQL's READ COMMITTED, `CREATE UNIQUE INDEX CONCURRENTLY` gave no 57014 for as long as one writer stayed open.
+
+## Cause
+
+The last commit of a build, and the one that removes a failed build, waited for the table's lock where nothing could interrupt them.
+
+## Fix
+
+All but their commits can be interrupted. After that, the removal waits only briefly, and then leaves the index to its lease.
+The lease's removal took no lock, and so would have failed the idle writer with 40001. It now asks for the lock too, and tries again later. So the unfinished index stays until about a minute after the writer ends.
+
+## Test
+
+`waiting_builds::a_build_that_times_out_neither_waits_for_an_idle_writer_nor_fails_it` and `tests/bugs/schema/a_cancelled_index_build_does_not_wait_for_an_idle_writer.py`.
