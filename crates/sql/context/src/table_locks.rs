@@ -210,6 +210,13 @@ pub async fn lock_all(
     Ok(())
 }
 
+/// Keeps out all who write or lock rows of `table`, for a change that no session makes.
+pub async fn lock_for_upkeep(transaction: &Transaction, table: Oid, wait: Wait) -> Outcome<()> {
+    let stripes = |users| (0..STRIPES).map(move |stripe| key(table, users, stripe));
+    let others = Vec::from_iter(stripes(Users::RowLockers).chain(stripes(Users::Writers)));
+    Ok(transaction.lock_stripes(&key(table, Users::Maintainers, 0), &others, LockMode::Update, wait).await?)
+}
+
 /// Returns whether the snapshot may lack what earlier holders did.
 async fn take_lock(
     context: &Context,

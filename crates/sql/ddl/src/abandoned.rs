@@ -113,6 +113,6 @@ async fn remove_if_unfinished(services: &Services, transaction: &Transaction, pa
     match services.catalog(transaction, part.database).await {
         // It has gone with its database.
         Err(Failure::Sql(error)) if error.code == code::INVALID_CATALOG_NAME => Ok(()),
-        catalog => crate::remove_if_unfinished(transaction, &*catalog?, part),
+        catalog => crate::remove_if_unfinished(transaction, &*catalog?, part).await,
     }
 }

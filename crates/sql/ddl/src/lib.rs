@@ -326,7 +326,12 @@ pub fn adopt_new_storage(
 
 /// Removes an index, a constraint or a successor from the `catalog` of the transaction's snapshot, if its build did not finish.
 /// A temporary schema is never finished. The part may also be a spell of validation, which is then ended.
-pub(crate) fn remove_if_unfinished(transaction: &Transaction, catalog: &Catalog, part: Part) -> Outcome<()> {
+/// Where keys are locked, it fails rather than fail a writer that stays open.
+pub(crate) async fn remove_if_unfinished(
+    transaction: &Transaction,
+    catalog: &Catalog,
+    part: Part,
+) -> Outcome<()> {
     if catalog.is_temporary(part.oid) {
         return temporary::remove_schema(transaction, catalog, part.oid);
     }
@@ -337,6 +342,9 @@ pub(crate) fn remove_if_unfinished(transaction: &Transaction, catalog: &Catalog,
     table.successor.take_if(|successor| successor.oid == part.oid);
     if table == **catalog.table(part.table) {
         return Ok(());
+    }
+    if context::locks_keys(catalog, catalog.database) {
+        table_locks::lock_for_upkeep(transaction, table.oid, Wait::For(protocol::timing::STALL)).await?;
     }
     drop::remove_part(&mut table, part.oid);
     let (mut after, mut difference) = (catalog.clone(), Difference::default());
