@@ -55,3 +55,7 @@ Six clients wrote one table without a pause, about 350 transactions a second, in
 ## Costs
 
 A checkout does nothing new. A concurrent change asks every gateway at least once, and every 100 ms while it waits. At the default level it now waits for an idle writer, where it used to fail that writer.
+
+## Since then
+
+A validation of a foreign key now [reads a fresh snapshot](bugs/a-validation-missed-a-loaded-orphan.md). So an old orphan cannot move out of its sight: at any one snapshot it is somewhere, and the validation fails.
