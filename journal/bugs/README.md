@@ -67,6 +67,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A CALL computed its arguments after each commit](a-call-computed-its-arguments-after-each-commit.md)
 - [A cancel between two tries became 40001](a-cancel-between-two-tries-became-40001.md)
 - [A cancelled advisory lock stayed taken](a-cancelled-advisory-lock-stayed-taken.md)
+- [A cancelled index build went on waiting for a writer](a-cancelled-build-waited-for-a-writer.md)
 - [A cancelled member of a group was answered before its locks were free](a-cancelled-member-kept-its-locks.md)
 - [A cascade crossed a publication's filter](a-cascade-crossed-a-publications-filter.md)
 - [A cascade had a queue for each table](a-cascade-had-a-queue-for-each-table.md)
@@ -109,6 +110,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A comment on a view failed its readers](a-comment-on-a-view-fails-its-readers.md)
 - [A commit on barely later images of the journals was dropped in silence](barely-later-journals-were-dropped-in-silence.md)
 - [A commit waited for a snapshot that was lost](a-commit-waited-for-a-lost-snapshot.md)
+- [A concurrent change waited for the writers that waited for it](a-concurrent-change-waited-for-its-own-waiters.md)
 - [A condition split a group of equal values](a-condition-split-a-group-of-equal-values.md)
 - [A copied zero byte was an empty string](a-copied-zero-byte-was-an-empty-string.md)
 - [A COPY failed for a row that its trigger waited for](a-copy-failed-for-a-row-that-its-trigger-waited-for.md)
@@ -259,6 +261,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A large delete stopped every stream for good](old-rows-stopped-a-stream.md)
 - [A large DELETE was refused by full disks](a-large-delete-was-refused-by-full-disks.md)
 - [A large insert met its memory limit sooner](a-large-insert-met-its-memory-limit-sooner.md)
+- [A large load was blamed for old orphans](a-load-was-blamed-for-old-orphans.md)
 - [A large load was checked against keys that were off](a-load-ignored-that-keys-were-off.md)
 - [A large write came as its net effect](a-large-write-came-as-its-net-effect.md)
 - [A large write failed for the memory of its locks](a-write-fails-for-its-locks.md)
@@ -371,6 +374,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A new built-in function changed what an old index computes](a-new-built-in-function-changed-an-old-index.md)
 - [A new built-in type hid a user's in stored SQL](a-new-built-in-type-hid-a-users-in-stored-sql.md)
 - [A new checker failed a lone pipeline](a-new-checker-failed-a-lone-pipeline.md)
+- [A new empty column with a foreign key read its whole table](an-empty-column-with-a-key-read-its-table.md)
 - [A new materialized view was not audited](a-new-materialized-view-was-not-audited.md)
 - [A new member escaped a restrictive policy](a-new-member-escaped-a-restrictive-policy.md)
 - [A new partition brought back what an import had skipped](a-new-partition-brought-back-what-an-import-had-skipped.md)
@@ -794,6 +798,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [An importer failed because another had finished its import](an-importer-failed-when-another-finished.md)
 - [An importer ran a stranger's default](an-importer-ran-a-strangers-default.md)
 - [An importer waited for a vanished gateway](an-importer-waited-for-a-vanished-gateway.md)
+- [An index build's deadlock with a writer was not found](a-builds-deadlock-was-not-found.md)
 - [An index had an invented operator class](an-index-had-an-invented-operator-class.md)
 - [An index kept its old entries when its meaning changed](an-index-whose-meaning-changed.md)
 - [An index kept the time at which it was made](an-index-kept-the-time-at-which-it-was-made.md)
@@ -874,6 +879,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [Deleting a parent with a NULL removed another row's index entry](a-null-parent-took-another-entry.md)
 - [Deltas overflowed a check's sum](deltas-overflowed-a-checks-sum.md)
 - [Deltas overran full disks](deltas-overran-full-disks.md)
+- [Detaching an empty partition stopped a sale](detaching-a-partition-stopped-a-sale.md)
 - [Diagnostics told of hidden rows](diagnostics-told-of-hidden-rows.md)
 - [Doubtful names and locks were misjudged](doubtful-names-and-locks-were-misjudged.md)
 - [DROP INDEX took a partition's primary key](drop-index-took-a-partitions-primary-key.md)
