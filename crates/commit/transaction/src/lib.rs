@@ -12,6 +12,7 @@ mod database;
 mod files;
 mod group;
 mod heed;
+mod litter;
 mod locks;
 mod oneshot;
 mod poison;

@@ -130,6 +130,8 @@ pub struct Writes {
     counters: usize,
     /// How many of those rows it has not locked.
     unlocked_counters: usize,
+    /// How many of the writes only stand for a lock.
+    mere_locks: usize,
     /// Those that have been dropped are removed when the next is added.
     pasts: Vec<Weak<RefCell<Replaced>>>,
     pub change_list: Recording,
@@ -159,10 +161,9 @@ impl Writes {
         totals
     }
 
-    /// For a transaction that has committed. Each step of the result frees one write.
+    /// For a transaction that has ended. Each step of the result frees one write.
     pub(super) fn take_apart(&mut self) -> impl Iterator<Item = ()> + use<> {
-        (self.forgotten, self.unlocked_counters) = (self.mark(), 0);
-        let (rows, undo) = (std::mem::take(&mut self.rows), std::mem::take(&mut self.undo));
+        let Writes { rows, undo, .. } = std::mem::take(self);
         rows.into_iter().map(drop).chain(undo.into_iter().map(drop))
     }
 
@@ -193,11 +194,7 @@ impl Writes {
     }
 
     pub fn changes_anything(&self) -> bool {
-        // A touch of a row is only a lock, but other touches announce a new schema or send a notification.
-        let announces = |key: &Key| {
-            matches!(key.table(), Some(protocol::TableId::SCHEMA | protocol::TableId::NOTIFICATIONS))
-        };
-        self.rows.iter().any(|(key, write)| !matches!(write, Write::Touch) || announces(key))
+        self.rows.len() > self.mere_locks
     }
 
     pub fn set(&mut self, key: Key, write: Write) {
@@ -336,8 +333,18 @@ impl Writes {
             let Replaced { until, until_by_table, .. } = &mut *past.borrow_mut();
             until_by_table.values_mut().chain([until]).for_each(|until| *until = mark.min(*until));
         }
+        self.undo_newest(self.count_since(mark))
+    }
+
+    /// How many writes can be undone back to `mark`.
+    pub(super) fn count_since(&self, mark: usize) -> usize {
+        self.undo.len() - self.place_of(mark)
+    }
+
+    /// A part of [`Self::undo_to`], which has to follow.
+    pub(super) fn undo_newest(&mut self, count: usize) -> Vec<Key> {
         let mut counted = Vec::new();
-        for Undo { key, details } in self.undo.split_off(self.place_of(mark)).into_iter().rev() {
+        for Undo { key, details } in self.undo.split_off(self.undo.len() - count).into_iter().rev() {
             if let Some(Write::Add { .. }) = self.replace(key.clone(), details.and_then(|it| it.previous)) {
                 counted.push(key);
             }
@@ -352,11 +359,16 @@ impl Writes {
             let is_unlocked = write.as_ref().is_some_and(Write::is_unlocked_delta);
             (bytes, usize::from(matches!(write, Some(Write::Add { .. }))), usize::from(is_unlocked))
         };
+        // A touch of a row is only a lock, but other touches announce a new schema or send a notification.
+        let announces = matches!(key.table(), Some(TableId::SCHEMA | TableId::NOTIFICATIONS));
+        let is_mere_lock = |write: &Option<Write>| matches!(write, Some(Write::Touch)) && !announces;
+        self.mere_locks += usize::from(is_mere_lock(&write));
         let new = weigh(&write);
         let previous = match write {
             Some(write) => self.rows.insert(key, write),
             None => self.rows.remove(&key),
         };
+        self.mere_locks -= usize::from(is_mere_lock(&previous));
         let old = weigh(&previous);
         self.bytes = self.bytes + new.0 - old.0;
         self.counters = self.counters + new.1 - old.1;
