@@ -40,6 +40,7 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 - [A gateway's packets](a-gateways-packets.md): every packet by peer, and three kinds that served nobody
 - [What a checker's move costs](what-a-checkers-move-costs.md): the locks had waited for a summary
 - [A bad day](a-bad-day.md): what each starved role costs, and steering that fills no gateway
+- [A generator of scenes](a-generator-of-scenes.md): random concurrent transactions, a judge that replays them, and a blind count of the bugs that it finds
 - [One corpus of stories](one-corpus-of-stories.md): SQL tests with several sessions, in six configurations, and how the reproductions became stories
 - [A head start](a-head-start.md): a call or a pipeline waits once before its append
 - [The pass](the-pass.md): a busy role's privileges cost no round trip, and a `REVOKE` waits for the holder instead
@@ -59,6 +60,7 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 - [The order of deltas](the-order-of-deltas.md): a lock before a draw, and what `SKIP LOCKED` found absent
 - [Waiters that held up their row](waiters-that-held-up-their-row.md): a wrong forecast made a hot row ten times as slow
 - [Groups on a hot row](groups-on-a-hot-row.md): whole transactions share one turn and one commit
+- [Long turns](long-turns.md): naming them, telling busy from dead, and those that remain
 - [What the shortcuts earn](what-the-shortcuts-earn.md): groups, head starts and ids drawn ahead, each beside its repair in 0.5.1
 - [A writer until its outcome](a-writer-until-its-outcome.md): how `pg_locks` accounts for a commit that has lost its session or its gateway
 - [Other queues of a checkout](other-queues-of-a-checkout.md): dry sequences, exclusion constraints, partial losers, and why an update is no delta

@@ -7,6 +7,7 @@ use crate::link::{Event, Network};
 use crate::listener::{listen, register};
 use crate::mailbox::Mailbox;
 use crate::ring::{Bell, RingStream, Urgency};
+use crate::stand_in::StandIn;
 use crate::tasks::wake_after_sockets;
 use crate::transport::Stream;
 use crate::{Access, Call, Route, SwitchAddress, lateness, machine, metrics};
@@ -52,6 +53,7 @@ pub struct Endpoint {
     outgoing_metrics: Option<SharedMetrics>,
     /// Where such a visitor leaves them for this node.
     incoming_metrics: SharedMetrics,
+    stand_in: Option<Arc<StandIn>>,
 }
 
 type SharedMetrics = Arc<Mutex<Vec<(String, u64)>>>;
@@ -68,6 +70,7 @@ impl Endpoint {
             started: Arc::default(),
             outgoing_metrics: None,
             incoming_metrics: Arc::default(),
+            stand_in: None,
         }
     }
 
@@ -101,6 +104,11 @@ impl Endpoint {
     /// and costs a packet of its own. So it is for the few peers whose every message is waited for.
     pub fn dialling_directly(self, direct_roles: &'static [Role]) -> Endpoint {
         Endpoint { direct_roles, ..self }
+    }
+
+    /// Has another thread send [`Admin::Busy`] to the nodes of this role, for as long as a long turn keeps this node silent.
+    pub fn with_stand_in_for(self, audience: Role) -> io::Result<Endpoint> {
+        Ok(Endpoint { stand_in: Some(StandIn::new(self.me, audience, self.access.clone())?), ..self })
     }
 
     pub fn id(&self) -> NodeId {
@@ -146,10 +154,12 @@ async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fa
         recovered: Time::ZERO,
         next_accounting: Time::ZERO,
         run_queue: RunQueue::of_this_thread(),
+        stand_in: endpoint.stand_in,
         stop_by: None,
     };
+    driver.stand_in.iter().for_each(|it| it.begin(driver.started, driver.node.topology()));
     poll_fn(|task| {
-        driver.poll(task, &mut alarm)?;
+        crate::turn("node", || driver.poll(task, &mut alarm))?;
         Poll::Pending
     })
     .await
@@ -174,6 +184,7 @@ struct Driver<N> {
     recovered: Time,
     next_accounting: Time,
     run_queue: RunQueue,
+    stand_in: Option<Arc<StandIn>>,
     /// Set once an operator has asked for the process to end.
     stop_by: Option<Time>,
 }
@@ -189,8 +200,7 @@ impl<N: Node> Driver<N> {
         crate::stalls::note(self.context.now - self.due);
         if self.context.now >= self.next_accounting {
             self.next_accounting = self.context.now + ACCOUNTING_INTERVAL;
-            let used = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-            self.context.processor_time = used.try_into().unwrap_or_default();
+            self.context.processor_time = crate::turns::processor_time();
             self.context.processor_wait = self.run_queue.time_waited();
         }
         // After a stall, what arrived during it is read before any peer is judged silent.
@@ -215,6 +225,7 @@ impl<N: Node> Driver<N> {
         }
         self.context.last_turn = Time::ZERO + self.started.elapsed() - self.context.now;
         self.due = wanted.max(self.context.now);
+        self.stand_in.iter().for_each(|it| it.expect_turn(self.due));
         if wanted <= self.context.now {
             wake_after_sockets(task);
             return Ok(());
@@ -279,9 +290,11 @@ impl<N: Node> Driver<N> {
             *metrics.lock().expect("a panic ends the process") = node.report().metrics;
         }
         let topology = node.topology();
-        if network.topology.replace(topology.clone()).version != topology.version && !context.me.is_visitor()
-        {
-            lateness::follow(&topology, context.me);
+        if network.topology.replace(topology.clone()).version != topology.version {
+            self.stand_in.iter().for_each(|it| it.follow(topology.clone()));
+            if !context.me.is_visitor() {
+                lateness::follow(&topology, context.me);
+            }
         }
         metrics::count_turn(context.outbox.len());
         for (to, message) in context.outbox.drain(..) {

@@ -165,6 +165,14 @@ impl Transaction {
         epochs.is_some_and(|(from, to)| self.database.may_have_changed(table, from, to))
     }
 
+    /// The schema versions of the caller's catalog and of the newest snapshot that the statement has been at, if they differ.
+    pub fn outrun_schema_versions(&self) -> Option<[Epoch; 2]> {
+        let state = self.state();
+        let (from, to) = state.schema.catalog_epoch.zip(state.statements.newest.max(state.snapshot()))?;
+        Some(self.database.schema_log(|log| [log.version(from), log.version(to)]))
+            .filter(|[old, new]| old != new)
+    }
+
     fn guard(&self, table: TableId, required: bool) {
         let State { snapshot, schema, statements, trace, .. } = &mut *self.state();
         trace.note_table(table);
@@ -179,9 +187,15 @@ impl Transaction {
     /// Must go with a change of the definition of `table`. It gives every gateway a new schema version,
     /// and fails the transactions that guard `table` and have not yet committed.
     pub fn change_schema(&self, table: TableId) {
-        let mut state = self.state();
+        let slices = || self.state().writes.mark() / governor::STEPS_PER_SLICE;
+        let (slices_before, mut state) = (slices(), self.state());
         state.schema.has_own_changes = true;
         (0..=u8::MAX).for_each(|bucket| state.writes.touch(&guard_key(bucket, table)));
+        drop(state);
+        // One statement may change thousands of partitions.
+        if slices() > slices_before && slices_before > 0 {
+            self.give_way();
+        }
     }
 
     /// Whether it has written to the catalog, even if that has been undone.
