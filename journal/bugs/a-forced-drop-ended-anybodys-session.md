@@ -11,3 +11,5 @@ Found by the tester of privileges, a model. It is in 0.4.1 and 0.5.0. Class S3.
 **Test.** `access/a_forced_drop_ends_no_session_that_its_role_may_not_end.py`.
 
 **A second try.** The first fix overlooked the sessions of a silent gateway, as the tester of these fixes, a model, showed. Only a superuser may now force a drop while one is silent, and others get 40001. `access/a_forced_drop_spares_a_superuser_at_a_paused_gateway.py` shows it.
+
+`databases_share_nothing_but_roles` had an owner drop its database under a superuser's session, which is this hole. That is now denied. The test still forces both drops: a superuser's, and an owner's under its own session.

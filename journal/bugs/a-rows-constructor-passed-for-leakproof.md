@@ -8,4 +8,4 @@ Found by the tester of privileges, a model. It is in 0.4.1 and 0.5.0. Class S3.
 
 **Fix.** No constructor and no comparison is leakproof if it takes a record or an array of records. A comparison of two written rows of plain fields still is, so pagination by key keeps its index.
 
-**Tests.** `access/a_condition_that_builds_a_row_sees_no_hidden_row.py`, and the story `no_condition_on_records_is_tested_before_a_policy`.
+**Test.** `access/a_condition_that_builds_a_row_sees_no_hidden_row.py`. A story of the same was written and dropped, since so deep a statement overflows the stack of the stories' own thread, with or without a policy.

@@ -483,16 +483,6 @@ DROP OWNED BY portal, keeper;
 DROP ROLE auditor, portal, keeper;
 --> DROP ROLE
 
-=== no_condition_on_records_is_tested_before_a_policy
--- Fixed (S3): a row's constructor, and the comparison of arrays of rows, passed for conditions that cannot fail.
-CREATE USER portal; CREATE TABLE agents (name text); CREATE TABLE payouts (id int PRIMARY KEY, agent text, amount int);
-  INSERT INTO payouts VALUES (1, 'other', 900); ALTER TABLE payouts ENABLE ROW LEVEL SECURITY;
-  CREATE POLICY own ON payouts USING (agent IN (SELECT name FROM agents)); GRANT SELECT ON payouts, agents TO portal;
---> ok
-[b] \connect user=portal
-[b] DO $$ BEGIN EXECUTE format('SELECT id FROM payouts WHERE amount <= 700 OR ARRAY[%sid%s] IS NULL', repeat('ROW(', 501), repeat(')', 501)); END $$;
---> DO
-
 === a_lock_timeout_in_a_definers_routine_quotes_no_key
 -- Fixed (S3): a handler for another error made the timeout an error while the routine's owner could still read the key.
 CREATE USER buyer; CREATE TABLE vouchers (code text PRIMARY KEY, holder text); INSERT INTO vouchers VALUES ('GIFT');

@@ -186,10 +186,15 @@ fn databases_share_nothing_but_roles() {
         clerk: DROP DATABASE shop                                       => denied
         manager@shop: DROP DATABASE shop                                => ERROR 55006
         manager@shop: BEGIN; INSERT INTO wallets VALUES (8)             => BEGIN; INSERT 0 1
-        manager: DROP DATABASE shop WITH (FORCE)                        => DROP DATABASE
+        manager: DROP DATABASE shop WITH (FORCE)                        => denied
+        ledgerline: DROP DATABASE shop WITH (FORCE)                     => DROP DATABASE
         manager@shop: COMMIT                                            => ERROR 40001
         manager: CREATE DATABASE shop                                   => CREATE DATABASE
         manager@shop: SELECT 1                                          => ERROR 3D000
+        manager: CREATE DATABASE own                                    => CREATE DATABASE
+        manager@own: BEGIN; CREATE TABLE notes ()                       => BEGIN; CREATE TABLE
+        manager: DROP DATABASE own WITH (FORCE)                         => DROP DATABASE
+        manager@own: COMMIT                                             => ERROR 40001
         ledgerline: DROP ROLE staff                                     => DROP ROLE
         ledgerline: TABLE total                                         => 5",
     );
