@@ -277,6 +277,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A later tenure hid the commits that an override had lost](a-later-tenure-hides-an-override.md)
 - [A lateral call ran for rows that NOT EXISTS rejects](a-lateral-call-ran-before-not-exists.md)
 - [A lateral subquery read another row's WITH query](a-postponed-column-read-another-rows-with-query.md)
+- [A leader answered a question about another journal](a-leader-answered-for-another-journal.md)
 - [A leader's machine that loses packets delays commits](a-leaders-machine-that-loses-packets-delays-commits.md)
 - [A lease was born expired](a-lease-was-born-expired.md)
 - [A left join computed nothing from a changed row](a-left-join-computed-nothing-from-a-changed-row.md)
