@@ -57,15 +57,16 @@ These were measured only in the simulator, whose stores now take time for each r
 
 ## Rule 5 and the cold start
 
-The reads' p99 in ms, in the first sale after `generate`. Warming then rested a quarter as long as it does now:
+The reads' p99 in ms, in the first sale after `generate`. Each figure is one run:
 
-| commits/s | 0.5.0 | rules 1 and 3 | all five |
-|---|---|---|---|
-| 1,000, at once | 3,482, 3,338, 5,980 | 10,199 | 239, 5,980, 8,724, 5,693 |
-| 800, at once | 4,588, 3,420 | | 3,113, 8,724 |
-| 800, after 20 idle seconds | 4,588 | | 404, with a third of the misses |
+| commits/s | 0.5.0 | rules 1 and 3 | all five, with the first floor | as they are |
+|---|---|---|---|---|
+| 1,000, at once | 3,482, 3,338, 5,980, 4,751, 3,052 | 10,199 | 239, 5,980, 8,724, 5,693 | 1,751, 1,172, 543, 466 |
+| 800, at once | 4,588, 3,420 | | 3,113, 8,724 | |
+| After 20 idle seconds | 4,588, at 800 | | 404, at 800 | 48, at 1,000, and 17 in the next sale |
 
-- **A sale that opens in the second after a load is not cured.** A lookup that misses costs 90 to 140 µs with the host's mood, and the one core has 100 for each. Half of that is RocksDB and Zstandard, with no function above 6%. A miss has to get cheaper.
+- **A sale that opens in the second after a load is served, but is not like a warm one,** whose p99 was 13 and 51 ms. A lookup that misses costs 90 to 140 µs with the host's mood, and the one core has 100 for each. Half of that is RocksDB and Zstandard, with no function above 6%. A miss has to get cheaper.
+- **Short queues have a price there.** In one run without the halving of the limiters, the reads' p99 was 681 ms, but a lookup took 66 ms in place of 22, and the median commit 134 in place of 53. Without the choice of the shortest queue it was 1,772, which is no different, since these stores share one core.
 - **Rule 1 alone made it worse.** It held back the readers, and the wide fills took the time that they left.
 - **The first floor was too high.** Fills still took 15% of a full core. Now unasked ones stop while a store is short of time, and the others rest four times as long.
 - A fill now builds whole blocks, where it inserted row by row. That was not measured by itself.
@@ -73,6 +74,11 @@ The reads' p99 in ms, in the first sale after `generate`. Warming then rested a 
 One of four storage machines with three stores each is lost during a sale of 700 commits a second, on two cores. The copies took 8.2 s with 0.5.0 and 6.7 s with the rules, and the reads' p99 over the whole sale, with its cold start, was 296 and 34 ms. That is one run each, with 80 MB to copy, so it shows only that yielding does not slow a small repair.
 
 The signal for background work is the thread's wait in the kernel's run queue, which all stores of a machine share. A budget of bytes for the machine was not built: on 32 machines the copies took 45 s, far below their limit of bytes.
+
+## The mutants
+
+Nine were planted, and their tests caught them. A tenth, which only sent `TooOld` in place of `Busy`, survived: a read is shed when its time is over, so its gateway has given up before all three replicas have said so. That mutant now has the store take the old path, which the test sees in the store's count.
+It has not been planted in that form, and nor have the two that unit tests are to catch, or the rewritten one of fills.
 
 ## Not done
 

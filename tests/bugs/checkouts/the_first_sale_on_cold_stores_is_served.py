@@ -13,7 +13,6 @@ Fix: warm a store while it is idle, let fills yield to waiting readers, and make
 Seen in 2 of 3 runs, with 3.6 and 7.9 s against 0.1 s. The third had 6.6 s, but could not tell, since its warm sale was slow too.
 Control: with CONTROL=1 a slow sale comes first, and it holds. It needs six idle cores.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time.
 from rig import *
 
