@@ -123,13 +123,15 @@ impl Transaction {
     }
 
     fn key_of_long_row(&self) -> Option<Key> {
-        let (state, piece_bytes) = (self.state(), self.database.config().row_piece_bytes);
-        if state.writes.bytes() <= piece_bytes {
+        let piece_bytes = self.database.config().row_piece_bytes;
+        if self.state().writes.bytes() <= piece_bytes {
             return None;
         }
         let is_long =
             |write: &Write| matches!(write, Write::Put(row) if Operation::is_outlined(row, piece_bytes));
-        state.writes.iter().find(|(_, write)| is_long(write)).map(|(key, _)| key.clone())
+        self.go_through(|state, pace| {
+            pace.over(state.writes.iter()).find(|(_, write)| is_long(write)).map(|(key, _)| key.clone())
+        })
     }
 
     /// Waits, no longer than a read may, until a replica has fetched the row. No stream waits for that, so nothing else
@@ -301,7 +303,7 @@ impl Transaction {
             let mut read_write_sets =
                 state.read_write_sets_with(&expected, &topology, validated, config, pace);
             self.database.filtered_tables(|it| it.show_images(state, &expected, &mut read_write_sets));
-            let holdings = state.holdings(&topology);
+            let holdings = state.holdings(&topology, pace);
             let change_list = state.change_list(id, &topology, self.database.now(), config.row_piece_bytes);
             let changes = state.changes(
                 id,

@@ -10,6 +10,7 @@ use crate::admission::{self, Admission, Class};
 use crate::cadence::{Cadence, Crowd, Patience};
 use crate::commit::attempts::{Attempt, Attempts, Fate};
 use crate::commit::journals::Journals;
+use crate::litter::Litter;
 use crate::locks::backoff::Cycles;
 use crate::locks::checkers::Checkers;
 use crate::locks::earlier_deltas::Crossings;
@@ -187,6 +188,7 @@ struct Parts {
     attempts: Attempts,
     journals: Journals,
     scout: Scout,
+    litter: Litter,
     filtered_tables: FilteredTables,
     new_sleepers: Vec<(Duration, Sender<()>)>,
     sleepers: BTreeMap<(Time, u64), Sender<()>>,
@@ -282,6 +284,7 @@ impl Database {
             attempts: Attempts::default(),
             journals: Journals::default(),
             scout: Scout::default(),
+            litter: Litter::default(),
             filtered_tables: FilteredTables::default(),
             new_sleepers: Vec::new(),
             sleepers: BTreeMap::new(),
@@ -578,6 +581,10 @@ impl Database {
         self.parts().holds.oldest().next()
     }
 
+    pub(crate) fn add_litter(&self, steps: impl Iterator<Item = ()> + 'static) {
+        self.parts_to_send().litter.add(steps)
+    }
+
     pub(crate) fn checkers<T>(&self, change: impl FnOnce(&mut Checkers) -> T) -> T {
         change(&mut self.parts_to_send().checkers)
     }
@@ -841,6 +848,7 @@ impl Node for Database {
             parts.questions.tick(context),
             parts.owners.tick(parts.stream.topology(), parts.stream.basis(), config, context),
             parts.wake_sleepers(),
+            parts.litter.tick(context.now),
             parts.stream.tick(&parts.attempts, config, context),
             parts.scout.tick(parts.stream.topology(), context),
         ];
