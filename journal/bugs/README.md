@@ -1038,6 +1038,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [The filling of an index failed the table's writers](the-filling-of-an-index-failed-its-writers.md)
 - [The first batch of a rewrite never got through](a-first-batch-never-got-through.md)
 - [The first copy applied a void filter](the-first-copy-applied-a-void-filter.md)
+- [The first sale waited for cold stores](the-first-sale-waited-for-cold-stores.md)
 - [The first superuser's login lacked its defaults](a-login-lacked-its-defaults.md)
 - [The folded constants of checks stayed, and nobody was charged](folded-constants-stayed-uncharged.md)
 - [The gateway gave locks away as if they were hints](locks-are-given-away-as-hints.md)
