@@ -11,11 +11,13 @@ use futures_util::future::{Either, LocalBoxFuture, pending, ready, select};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use session::{BulkSizes, Client, Completion, Engine, Exchange, Formats, OutputColumn, Session, Stride};
-use simulator::{Cluster, Gateways};
+use simulator::{Clock, Cluster, Gateways};
 use tokio::sync::mpsc::{Receiver, Sender, channel};
+use transaction::Database;
 use types::{Environment, Error, Value};
 
 use crate::configuration::{Configuration, GENERAL_SETTINGS, Word};
+use crate::metering::Meter;
 use crate::reply::{Event, Refusal, Reply, type_name};
 use crate::server::{Link, Request, Server};
 use crate::story::Statement;
@@ -23,7 +25,7 @@ use crate::story::Statement;
 const FIRST_NAME: &str = "ledgerline";
 
 /// With these, a few rows take the paths of millions.
-fn tiny_sizes() -> BulkSizes {
+pub fn tiny_sizes() -> BulkSizes {
     BulkSizes {
         stride: Stride { batch_bytes: 256, batches_in_flight: 3 },
         gentle_stride: Stride { batch_bytes: 128, batches_in_flight: 1 },
@@ -39,17 +41,28 @@ fn tiny_sizes() -> BulkSizes {
 pub struct Simulated {
     /// The sessions, and each gateway's background work.
     tasks: FuturesUnordered<LocalBoxFuture<'static, ()>>,
-    engines: BTreeMap<usize, Rc<Engine>>,
+    engines: BTreeMap<usize, (Rc<Engine>, Database)>,
+    pub meter: Rc<Meter>,
     gateways: Gateways,
     cluster: Cluster,
-    configuration: Configuration,
+    sizes: BulkSizes,
+    is_general: bool,
     sessions_opened: i32,
 }
 
 impl Simulated {
     pub fn start(configuration: Configuration) -> Simulated {
-        let (tasks, engines, gateways) = Default::default();
-        Simulated { tasks, engines, gateways, cluster: Cluster::start(), configuration, sessions_opened: 0 }
+        let sizes = if configuration.has(Word::Tiny) { tiny_sizes() } else { BulkSizes::default() };
+        Simulated::on(Cluster::start(), sizes, configuration.has(Word::General))
+    }
+
+    pub fn on(cluster: Cluster, sizes: BulkSizes, is_general: bool) -> Simulated {
+        let (tasks, engines, meter, gateways) = Default::default();
+        Simulated { tasks, engines, meter, gateways, cluster, sizes, is_general, sessions_opened: 0 }
+    }
+
+    pub fn clock(&self) -> Clock {
+        self.cluster.clock()
     }
 }
 
@@ -60,15 +73,15 @@ impl Server for Simulated {
         user: Option<&str>,
         database: Option<&str>,
     ) -> LocalBoxFuture<'static, Result<Box<dyn Link>, Refusal>> {
-        let engine = self.engines.entry(gateway).or_insert_with(|| {
-            let sizes = if self.configuration.has(Word::Tiny) { tiny_sizes() } else { BulkSizes::default() };
-            let engine = self.gateways.add(&mut self.cluster, sizes);
+        let (engine, thread) = self.engines.entry(gateway).or_insert_with(|| {
+            let database = self.cluster.add_gateway();
+            let engine = self.gateways.add_on(database.clone(), self.cluster.clock(), self.sizes);
             self.tasks.push(engine.clone().tidy().boxed_local());
-            engine
+            (engine, database)
         });
         let mut startup =
             vec![("user", user.unwrap_or(FIRST_NAME)), ("database", database.unwrap_or(FIRST_NAME))];
-        startup.extend(GENERAL_SETTINGS.into_iter().filter(|_| self.configuration.has(Word::General)));
+        startup.extend(GENERAL_SETTINGS.into_iter().filter(|_| self.is_general));
         let startup = Vec::from_iter(startup.into_iter().map(|(name, value)| (name.into(), value.into())));
         self.sessions_opened += 1;
         let session = Session::new(engine.clone(), self.sessions_opened, &startup);
@@ -79,7 +92,13 @@ impl Server for Simulated {
                 _ = outbox.send(Err(error.into())).await;
             }
         };
-        self.tasks.push(serving.boxed_local());
+        let (mut serving, meter) = (Box::pin(serving), self.meter.clone());
+        let (thread, process_id) = (thread.clone(), self.sessions_opened);
+        self.tasks.push(Box::pin(poll_fn(move |task| {
+            let progress = serving.poll_unpin(task);
+            meter.read(gateway, &thread, process_id);
+            progress
+        })));
         let mut link = Channels { requests, replies };
         Box::pin(async move { link.receive().await.map(|_| Box::new(link) as _) })
     }
@@ -135,6 +154,9 @@ async fn serve(
             let Some(request) = inbox.recv().await else { return Ok(()) };
             let mut done = answer(&mut session, &request, &mut output).await;
             if let Err(error) = &done {
+                if let Some(position) = session.take_unsettled_position() {
+                    output.rewind(position);
+                }
                 if session.is_in_doubt() {
                     return Err(error.clone());
                 }
@@ -154,8 +176,10 @@ async fn serve(
 }
 
 async fn answer(session: &mut Session, request: &Request, output: &mut Output) -> types::Result<()> {
-    let (Request::Simple(statement) | Request::Prepare(_, statement) | Request::Execute(_, statement)) =
-        request;
+    let statement = match request {
+        Request::Simple(it) | Request::Prepare(_, it) | Request::Execute(_, it) => it,
+        Request::Pipeline(statements) => return answer_pipeline(session, statements, output).await,
+    };
     let Statement { text, parameters, copy_data, .. } = statement;
     output.copy_data = copy_data.iter().rev().map(|data| data.clone().into()).collect();
     let oids = Vec::from_iter(parameters.iter().map(|it| it.oid));
@@ -165,13 +189,14 @@ async fn answer(session: &mut Session, request: &Request, output: &mut Output) -
             session.prepare(name, text, &oids).await?;
             session.describe_statement(name).await?;
         }
+        Request::Pipeline(_) => unreachable!("it has been answered"),
         Request::Execute(name, _) => {
             if name.is_empty() {
                 session.prepare(name, text, &oids).await?;
             }
             let exchange = Exchange {
                 statement: name,
-                parameters: parameters.iter().map(|it| it.value.as_deref().map(str::as_bytes)).collect(),
+                parameters: values(statement).collect(),
                 parameter_formats: Formats::default(),
                 result_formats: Formats::default(),
                 describes: true,
@@ -180,11 +205,40 @@ async fn answer(session: &mut Session, request: &Request, output: &mut Output) -
                 return session.exchange(&target, &exchange, output).await;
             }
             session.bind("", name, &exchange.parameters, &Formats::default(), Formats::default()).await?;
-            output.describe(session.describe_portal("")?);
+            session.describe_portal("", output)?;
             session.execute("", 0, true, output).await?;
         }
     }
     session.sync(output).await
+}
+
+/// All of it has arrived when its first statement runs.
+async fn answer_pipeline(
+    session: &mut Session,
+    statements: &[(String, Statement)],
+    output: &mut Output,
+) -> types::Result<()> {
+    let formats = Formats::default();
+    for (place, (name, statement)) in statements.iter().enumerate() {
+        session.bind("", name, &Vec::from_iter(values(statement)), &formats, Formats::default()).await?;
+        output.describe(session.describe_portal("")?);
+        let later = &statements[place + 1..];
+        if !later.is_empty() {
+            if session.begin_foreseeing() {
+                let mut later = later.iter();
+                later.all(|(name, it)| session.foresee((name, None), &Vec::from_iter(values(it)), &formats));
+            }
+            if session.is_between_transactions() {
+                session.note_whole_pipeline(&Vec::from_iter(later.iter().map(|it| (it.0.as_str(), None))));
+            }
+        }
+        session.execute("", 0, later.is_empty(), output).await?;
+    }
+    session.sync(output).await
+}
+
+fn values(statement: &Statement) -> impl Iterator<Item = Option<&[u8]>> {
+    statement.parameters.iter().map(|it| it.value.as_deref().map(str::as_bytes))
 }
 
 /// Stands for a socket's buffer, so a session can take back just what it could there. It holds events as JSON.
