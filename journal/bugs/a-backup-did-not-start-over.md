@@ -8,9 +8,6 @@ Found by the tester who recorded faults, and by the tester of the operator's too
 
 **Fix.** The copy itself finds that its snapshot is lost, and the same run takes a new one, up to five times. With `--part`, whichever part finds it chooses the next snapshot for all.
 
-**Test.** `backup/a_continuous_backup_outlasts_a_restart_of_the_stores_during_its_copy.py`.
+The copy learns of the loss only once every replica calls the snapshot too old. A replica that got its keys after the snapshot used to say "elsewhere" for five minutes, and now says "too old" too.
 
-**What remains.** The copy learns of the loss only once every replica calls the snapshot too old. A replica that got its keys after the snapshot says "elsewhere" for five minutes, so the copy waits, and may time out first.
-`backup/a_backup_starts_over_if_only_the_cold_machines_have_lost_its_snapshot.py` and `backup/a_backup_whose_snapshot_is_lost_starts_over.py` show that, and stay marked.
-Such a replica cannot simply say "too old": after a move all three would, and the gateway would not ask the former replicas, which still have the snapshot.
-Nor can the gateway take "elsewhere" for "too old", since a replica that lags says so too. It needs an answer of its own, after which the gateway asks the former replicas and then gives up.
+**Tests.** In `backup`: `a_continuous_backup_outlasts_a_restart_of_the_stores_during_its_copy.py`, `a_backup_whose_snapshot_is_lost_starts_over.py` and `a_backup_starts_over_if_only_the_cold_machines_have_lost_its_snapshot.py`.
