@@ -221,7 +221,7 @@ async fn answer_pipeline(
     let formats = Formats::default();
     for (place, (name, statement)) in statements.iter().enumerate() {
         session.bind("", name, &Vec::from_iter(values(statement)), &formats, Formats::default()).await?;
-        output.describe(session.describe_portal("")?);
+        session.describe_portal("", output)?;
         let later = &statements[place + 1..];
         if !later.is_empty() {
             if session.begin_foreseeing() {
