@@ -228,6 +228,7 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 - [Importing](importing.md): moving a PostgreSQL database in while it sells
 - [What an insert waits for](what-an-insert-waits-for.md): sequences that are busy only in sum, and constraints that share a round trip
 - [One owner for a sequence](one-owner-for-a-sequence.md): ids that rise in real time, for one round trip at most
+- [Leads on snapshots and locks](leads-on-snapshots.md): which were bugs, and which were not settled
 - [Needless failures](needless-failures.md): three kinds of 40001 that PostgreSQL would not give
 - [Three failures explained](three-failures-explained.md): a row of 30 MB, deadlocks between transfers in order, and inserts under overload
 - [Seeing every session](seeing-every-session.md): asking all gateways on demand, and rights that end when they are revoked

@@ -143,3 +143,19 @@ DO $$ BEGIN INSERT INTO bookings VALUES ('new', 1, '[2,4)'); EXCEPTION WHEN excl
 --> ok
 COMMIT;
 --> ERROR 40001
+
+=== a_delta_counts_the_parent_that_its_transaction_missed_as_read
+-- Fixed (S2): an order was put aside for want of its customer, whom another transaction added, which found nothing put aside. Both had bumped the shop.
+\except rc-postgresql: there the second update waits for the first
+\except postgres: the same
+CREATE TABLE shops (id int PRIMARY KEY, version int NOT NULL); INSERT INTO shops VALUES (1, 0);
+    CREATE TABLE customers (id int PRIMARY KEY); CREATE TABLE orders (customer int REFERENCES customers); CREATE TABLE aside (customer int);
+--> ok
+BEGIN; UPDATE shops SET version = version + 1 WHERE id = 1;
+--> ok
+DO $$ BEGIN INSERT INTO orders VALUES (7); EXCEPTION WHEN foreign_key_violation THEN INSERT INTO aside VALUES (7); END $$;
+--> DO
+[b] BEGIN; UPDATE shops SET version = version + 1 WHERE id = 1; INSERT INTO customers VALUES (7); SELECT FROM aside; COMMIT;
+--> ok
+COMMIT;
+--> ERROR 40001

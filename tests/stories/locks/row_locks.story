@@ -1359,3 +1359,95 @@
 --> 0
 [holder] COMMIT;
 --> COMMIT
+
+=== a_lock_holder_at_repeatable_read_sees_all_that_was_committed_under_the_lock
+-- Fixed (S2): in a database with PostgreSQL's READ COMMITTED, a holder left no mark. PostgreSQL's own REPEATABLE READ misses the ticket.
+CREATE TABLE shows (id int PRIMARY KEY, note text); INSERT INTO shows SELECT generate_series(1, 9);
+    CREATE TABLE carts (id int PRIMARY KEY, show int REFERENCES shows); CREATE TABLE tickets (show int, buyer text, PRIMARY KEY (show, buyer));
+--> ok
+[a] BEGIN; SELECT FROM shows WHERE id = 1 FOR SHARE;
+--> ok
+[a] INSERT INTO tickets VALUES (1, 'first');
+--> INSERT 0 1
+[b] BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM shows WHERE id = 1 FOR UPDATE;
+--> waits
+[a] COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+[b] SELECT count(*) FROM tickets WHERE show = 1;
+--> count:int8
+--> 1
+--[postgres]> count:int8
+--[postgres]> 0
+[b] COMMIT;
+--> COMMIT
+[a] BEGIN; SELECT FROM shows WHERE id = 2 FOR KEY SHARE;
+--> ok
+[a] INSERT INTO tickets VALUES (2, 'first');
+--> INSERT 0 1
+[b] BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM shows WHERE id = 2 FOR UPDATE;
+--> waits
+[a] COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+[b] SELECT count(*) FROM tickets WHERE show = 2;
+--> count:int8
+--> 1
+--[postgres]> count:int8
+--[postgres]> 0
+[b] COMMIT;
+--> COMMIT
+[a] BEGIN; INSERT INTO carts VALUES (3, 3);
+--> ok
+[a] INSERT INTO tickets VALUES (3, 'first');
+--> INSERT 0 1
+[b] BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM shows WHERE id = 3 FOR UPDATE;
+--> waits
+[a] COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+[b] SELECT count(*) FROM tickets WHERE show = 3;
+--> count:int8
+--> 1
+--[postgres]> count:int8
+--[postgres]> 0
+[b] COMMIT;
+--> COMMIT
+[a] BEGIN; INSERT INTO shows VALUES (4) ON CONFLICT (id) DO UPDATE SET note = 'again' WHERE false;
+--> ok
+[a] INSERT INTO tickets VALUES (4, 'first');
+--> INSERT 0 1
+[b] BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM shows WHERE id = 4 FOR UPDATE;
+--> waits
+[a] COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+[b] SELECT count(*) FROM tickets WHERE show = 4;
+--> count:int8
+--> 1
+--[postgres]> count:int8
+--[postgres]> 0
+[b] COMMIT;
+--> COMMIT
+[a] BEGIN; COPY carts FROM STDIN;
+<-- "5\t5\n"
+--> ok
+[a] INSERT INTO tickets VALUES (5, 'first');
+--> INSERT 0 1
+[b] BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM shows WHERE id = 5 FOR UPDATE;
+--> waits
+[a] COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+[b] SELECT count(*) FROM tickets WHERE show = 5;
+--> count:int8
+--> 1
+--[postgres]> count:int8
+--[postgres]> 0
+[b] COMMIT;
+--> COMMIT

@@ -1172,3 +1172,77 @@ SELECT id FROM seats LEFT JOIN holds ON seat = id FOR UPDATE;
 [b] ...
 --> id:int4
 --> 7
+
+=== a_write_that_matches_its_rows_again_takes_no_row_that_came_meanwhile
+-- Fixed (S2): where a recheck could not decide, the statement started afresh, and changed rows that were inserted during its wait.
+\except rc-snapshot: it is about PostgreSQL's READ COMMITTED
+CREATE TABLE seats (id int PRIMARY KEY, block int, price int); INSERT INTO seats VALUES (1, 1, 10), (2, 1, 10), (3, 3, 10);
+    CREATE TABLE stalls (block int, rise int); CREATE TABLE circle (block int, rise int); INSERT INTO stalls VALUES (1, 100); INSERT INTO circle VALUES (2, 200);
+--> ok
+BEGIN; UPDATE seats SET block = 2 WHERE id = 1; UPDATE seats SET block = 1 WHERE id = 3; INSERT INTO seats VALUES (4, 1, 10); UPDATE stalls SET rise = 1;
+--> ok
+[b] UPDATE seats SET price = price + rise FROM (SELECT * FROM stalls UNION ALL SELECT * FROM circle) AS blocks WHERE blocks.block = seats.block;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> UPDATE 2
+SELECT id, price FROM seats WHERE id > 1;
+--> id:int4 | price:int4
+--> 2 | 110
+--> 3 | 10
+--> 4 | 10
+BEGIN; UPDATE seats SET block = 1 WHERE id = 1; INSERT INTO seats VALUES (5, 1, 10);
+--> ok
+[b] DELETE FROM seats WHERE block < ANY (SELECT block + 1 FROM circle);
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> DELETE 4
+SELECT id FROM seats;
+--> id:int4
+--> 5
+
+=== a_locking_query_sorts_a_barrier_views_rows_by_their_new_values
+-- Fixed (S2): it picked by the values from before its wait, where PostgreSQL locks within the view.
+\except rc-snapshot: it is about PostgreSQL's READ COMMITTED
+CREATE TABLE seats (id int PRIMARY KEY, price int); INSERT INTO seats VALUES (1, 10), (2, 20), (3, 30); CREATE TABLE wanted (price int); INSERT INTO wanted VALUES (5);
+    CREATE VIEW offered WITH (security_barrier) AS SELECT * FROM seats WHERE price > 0; CREATE VIEW sorted AS SELECT * FROM seats ORDER BY id;
+--> ok
+BEGIN; UPDATE seats SET price = 25 WHERE id = 1;
+--> ok
+[b] SELECT * FROM offered ORDER BY price LIMIT 1 FOR UPDATE;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> id:int4 | price:int4
+--> 2 | 20
+BEGIN; UPDATE seats SET price = 5 WHERE id = 3;
+--> ok
+[b] SELECT * FROM sorted WHERE price IN (SELECT price FROM wanted) FOR UPDATE;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> id:int4 | price:int4
+--> 3 | 5
+
+=== a_locking_query_that_cannot_recheck_takes_no_row_that_came_meanwhile
+\except rc-snapshot: it is about PostgreSQL's READ COMMITTED
+CREATE TABLE seats (id int PRIMARY KEY, block int); INSERT INTO seats VALUES (1, 2); CREATE TABLE circle (block int); INSERT INTO circle VALUES (3);
+--> ok
+BEGIN; UPDATE seats SET block = 1; INSERT INTO seats VALUES (2, 1);
+--> ok
+[b] SELECT id FROM seats WHERE block < ANY (SELECT block FROM circle) FOR UPDATE;
+--> waits
+COMMIT;
+--> COMMIT
+-- S2: under PostgreSQL's READ COMMITTED, a locking query, a MERGE or a routine's statement that has waited, and whose matches come from `< ANY` or a `UNION ALL`, also takes rows that were inserted meanwhile.
+[b] ...
+--> id:int4
+--> 1
+--[bug]> id:int4
+--[bug]> 1
+--[bug]> 2

@@ -53,6 +53,8 @@ impl Checker {
             // In a generation that we have missed, another checker may have granted our locks to others.
             self.lock_table.keep_only(&[], context);
             self.incoming.give_up();
+            // It may also have granted commits, which our stream has yet to bring.
+            self.gained = Vec::from_iter(ranges.iter().map(|it| (it.clone(), self.generation.first_epoch())));
         }
         self.sequences.follow_topology(&old, &topology, &ranges);
         if ranges == self.ranges {

@@ -414,7 +414,7 @@ impl Transaction {
             LockMode::Child | LockMode::ChildAtCommit | LockMode::Removal => {
                 unreachable!("{key:?} is a row, and a child shares only its parent lock")
             }
-            LockMode::Share => self.require_while_locked(key.clone(), None),
+            LockMode::Share => self.require_while_locked(key.clone(), marks::sharing_of(key)),
             LockMode::ShareAndMark => self.require_while_locked(key.clone(), Some(Sharing::Row)),
             LockMode::SharedUpdate => self.state().writes.touch_shared(key),
         }

@@ -150,3 +150,21 @@ fn a_copy_that_has_kept_its_locks_fails_no_holder_of_another_parent() {
         assert_eq!([&mut loader, &mut holder].map(|it| world.ask(it, "COMMIT")), ["COMMIT"; 2], "{load:?}");
     }
 }
+
+/// The child's lock is lost, and the new checkers have forgotten its snapshot. So storage compares what it has read.
+#[test]
+fn a_child_whose_parent_lock_was_lost_commits_only_if_it_has_missed_nothing_of_the_holders() {
+    for (look, outcome) in [("SELECT FROM lines WHERE id = 9", "COMMIT"), ("SELECT lines FROM orders WHERE id = 1", "ERROR 40001")] {
+        let mut world = World::new();
+        world.set_up(
+            "CREATE TABLE orders (id int PRIMARY KEY, lines int); INSERT INTO orders VALUES (1);
+             CREATE TABLE lines (id int PRIMARY KEY, parent int REFERENCES orders); INSERT INTO lines VALUES (9)",
+        );
+        let (mut child, mut holder) = (world.connect(), world.connect());
+        world.ask(&mut child, &format!("BEGIN; {look}; INSERT INTO lines VALUES (1, 1)"));
+        restart_checkers(&mut world, &[&child]);
+        assert_eq!(hold(&mut world, &mut holder, 1), "0");
+        world.ask(&mut holder, "UPDATE orders SET lines = 0 WHERE id = 1; COMMIT");
+        assert_eq!(world.ask(&mut child, "COMMIT"), outcome, "{look}");
+    }
+}

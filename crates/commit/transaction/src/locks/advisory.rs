@@ -92,6 +92,11 @@ impl Transaction {
         self.may_have_conflicted(keys, Access::EXCLUSIVE, from, to).await
     }
 
+    /// The same, but for the marks of shared locks.
+    pub async fn may_have_been_held_alone(&self, keys: &[Key], from: Epoch, to: Epoch) -> Result<bool> {
+        self.may_have_conflicted(keys, Access::reading(protocol::row::Columns::ALL), from, to).await
+    }
+
     /// The same, where only what conflicts with `access` counts.
     pub(crate) async fn may_have_conflicted(
         &self,

@@ -42,6 +42,10 @@ impl LoadedParents {
         self.keys.is_empty() && self.unheld.is_empty()
     }
 
+    pub(super) fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.keys.iter()
+    }
+
     pub(super) fn note(&mut self, keys: &[Key], most: usize) {
         for key in keys {
             if self.keys.len() < most {

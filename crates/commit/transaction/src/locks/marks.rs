@@ -4,20 +4,26 @@
 //! whoever commits under a lock must leave a *mark* at its key: a touch, or a shared touch that other sharers pass.
 //!
 //! Invariant: a commit that writes anything has a write or a mark at each row that it has locked, and at each
-//! [parent lock](super::parents) that it shares. READ COMMITTED needs none, since each statement has a fresh snapshot.
+//! [parent lock](super::parents) that it shares. That holds at every level, since the next holder's may be another.
 
 use crate::state::State;
 use crate::state::buffer::{Read, Sharing};
-use crate::{Isolation, Transaction};
+use crate::Transaction;
 use governor::Pace;
 use protocol::message::check::QueueMode;
 use protocol::{Key, TableId};
+
+/// The mark that goes with a shared lock on `key`. A row's or its existence's has one, and a table's or a name's has none.
+pub(super) fn sharing_of(key: &Key) -> Option<Sharing> {
+    key.table().filter(|&table| table >= TableId::FIRST_FOR_USERS).map(|_| Sharing::Row)
+}
 
 impl State {
     /// The keys that get a shared touch beside the write set, in order.
     pub(crate) fn shared_marks(&self, pace: &Pace) -> Vec<&Key> {
         let is_shared = |read: &&Read| read.sharing.is_some();
         let keys = pace.over(self.reads.iter()).filter(is_shared).map(|read| read.target.start());
+        let keys = keys.chain(pace.over(self.loaded_parents.keys()));
         let mut keys =
             Vec::from_iter(keys.filter(|key| self.writes.get(key).is_none() && !self.staged.contains(key)));
         keys.sort_unstable();
@@ -44,7 +50,7 @@ impl Transaction {
     /// Touches each row that was locked in order to be written, and then was not. An upsert's condition or a trigger may
     /// pass over a row, which stays locked.
     pub(crate) async fn touch_unwritten_rows(&self) {
-        if self.isolation() == Isolation::ReadCommitted || !self.has_locks() {
+        if !self.has_locks() {
             return;
         }
         let unwritten = |state: &State, pace: &Pace| {

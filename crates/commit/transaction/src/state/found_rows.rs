@@ -16,7 +16,7 @@ const MOST_GROWTHS: u32 = 32;
 /// A statement that has started afresh this often fails. A routine may do so once for each row of a loop.
 const MOST_FRESH_STARTS: u32 = 128;
 
-/// The rows of a statement's last look, at another level than READ COMMITTED.
+/// The rows of a statement's last look.
 pub struct FoundRows {
     keys: BTreeSet<Key>,
     /// The present look has taken other rows too.
@@ -37,6 +37,10 @@ impl FoundRows {
     pub fn new(keys: Vec<Key>, earlier: Option<FoundRows>) -> FoundRows {
         let growths = earlier.map_or(0, |it| it.growths);
         FoundRows { keys: keys.into_iter().collect(), has_newcomers: false, growths }
+    }
+
+    pub fn contains(&self, key: &Key) -> bool {
+        self.keys.contains(key)
     }
 
     /// For each row that the statement meets on looking again. Fails if it keeps meeting new ones.

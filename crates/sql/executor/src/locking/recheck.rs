@@ -190,7 +190,7 @@ impl Execution<'_> {
 
     async fn was_key_locked(&self, key: &Key, since: Epoch) -> Outcome<bool> {
         let now = self.transaction.snapshot().await?;
-        Ok(self.transaction.may_have_changed(&[existence_key(key)], since, now).await?)
+        Ok(self.transaction.may_have_been_held_alone(&[existence_key(key)], since, now).await?)
     }
 
     /// `None` if the table has no row at `key`.

@@ -30,6 +30,8 @@ pub(crate) struct Found<R> {
     pub(super) may_differ: bool,
     /// One no longer meets its conditions.
     pub has_left_out: bool,
+    /// Where a recheck cannot decide, its caller will [take the keys](Self::undecided) and look for the rows' matches again.
+    pub(super) may_look_again: bool,
 }
 
 pub(crate) struct Locked<R> {
@@ -44,13 +46,18 @@ impl<R> Found<R> {
     /// See [`Execution::snapshot_of_found_rows`] for `found_at`.
     pub fn new(found_at: Option<Epoch>, rows: impl IntoIterator<Item = (usize, R)>) -> Found<R> {
         let (places, keys) = rows.into_iter().unzip();
-        Found { keys, places, snapshots: found_at.zip(found_at), may_differ: false, has_left_out: false }
+        Found { keys, places, snapshots: found_at.zip(found_at), may_differ: false, has_left_out: false, may_look_again: false }
     }
 
     /// For rows whose keys are those at a `snapshot` that may be later than the one at which they were found.
     pub(super) fn followed_to(mut self, snapshot: Epoch) -> Found<R> {
         self.snapshots = self.snapshots.map(|(found_at, _)| (found_at, snapshot));
         Found { may_differ: self.snapshots.is_some_and(|it| it.0 != snapshot), ..self }
+    }
+
+    /// The keys of the rows that have been locked and not handed on.
+    pub(super) fn undecided(&mut self) -> &[R] {
+        self.keys.make_contiguous()
     }
 
     pub fn next_place(&self) -> Option<usize> {
@@ -134,7 +141,7 @@ impl Execution<'_> {
         );
         if let Some((_, now)) = found.snapshots.filter(|_| !taken.is_empty()) {
             if fates.iter().any(Option::is_none) {
-                return Err(self.start_afresh());
+                return if found.may_look_again { Ok(Vec::new()) } else { Err(self.start_afresh()) };
             }
             let has_news = fates.iter().any(|fate| matches!(fate, Some(Fate::Changed(_))));
             self.keep_locked_rows_consistent(now, has_news).await?;

@@ -260,7 +260,9 @@ impl Binder<'_> {
             is_ordered: false,
             limit,
         };
-        lock_within_subqueries(&mut plan, &mut lock, false);
+        // Only a wait can give a row new values to be picked by. A queue that skips would lock all of its jobs in vain.
+        let follows_changes = self.context.locks_keys() && wait == LockWait::Wait;
+        lock_within_subqueries(&mut plan, &mut lock, false, follows_changes);
         if lock.limit.is_some() {
             lock_below_sort(&mut plan, &mut lock);
         }
@@ -270,11 +272,18 @@ impl Binder<'_> {
 }
 
 /// As in PostgreSQL, all the rows that a subquery's LIMIT and OFFSET take are locked, whatever becomes of them. So are
-/// those of any other unmerged subquery that `is_joined`, and a changed row is then joined as it is now.
-fn lock_within_subqueries(plan: &mut Plan, lock: &mut Lock, is_joined: bool) {
+/// those of any other unmerged subquery that `is_joined`, and a changed row is then joined as it is now. If it
+/// `follows_changes`, the same goes for one that is sorted, or is tested by a subquery.
+fn lock_within_subqueries(plan: &mut Plan, lock: &mut Lock, is_joined: bool, follows_changes: bool) {
     governor::work(1);
-    let are_joined = is_joined || matches!(plan.node, Node::Join(_));
-    plan.inputs.iter_mut().for_each(|input| lock_within_subqueries(input, lock, are_joined));
+    let are_joined = is_joined
+        || match &plan.node {
+            Node::Join(_) => true,
+            Node::Sort { .. } => follows_changes,
+            Node::Filter(conjuncts) => follows_changes && conjuncts.iter().any(|it| it.has_subquery()),
+            _ => false,
+        };
+    plan.inputs.iter_mut().for_each(|input| lock_within_subqueries(input, lock, are_joined, follows_changes));
     match &mut plan.node {
         Node::Lock(inner) => leave_to_inner_lock(lock, inner),
         Node::Limit(limit) if !limit.is_barrier() => {
