@@ -12,7 +12,7 @@ A `REPEATABLE READ` transaction waited for `FOR UPDATE` behind `FOR SHARE`, a ne
 
 ## Fix
 
-The transaction itself now marks every shared lock on a user's row or on its existence, whatever its caller has asked for. It marks unwritten rows at every level, and the parents of a load too.
+The transaction itself now marks every shared lock on a user's row or on its existence, whatever its caller has asked for. It marks unwritten rows at every level, and the parents of a `COPY` too.
 `FOR KEY SHARE` had taken any change at a row's existence for an exclusive lock, and now passes sharers' marks.
 
 We did not build the alternative, to move a lasting snapshot to the present at each lock. Where it cannot move, nothing tells whether that matters, so the transaction would fail needlessly or go on wrongly.
@@ -20,7 +20,7 @@ We did not build the alternative, to move a lasting snapshot to the present at e
 ## Cost and what is left
 
 In such a database each child adds one change to its entry for each parent, as in any other. A `FOR UPDATE` or a `DELETE` of a parent that has had a child since the statement began takes a round trip more. Neither was measured.
-A load marks no more than the 262,144 parents that it holds. Beyond that it fails the open holders, as before, but not a transaction that locks a parent only after the load's commit.
+A staged load leaves no marks, so by reading the code, a `REPEATABLE READ` transaction that locks a parent after its commit still misses its children. We first marked all of a load's parents, and the simulator refused that: no checker had granted those keys.
 
 ## Test
 

@@ -846,8 +846,8 @@ COMMIT;
 [b] ...
 --> UPDATE 0
 
-=== a_barrier_view_picks_its_rows_to_lock_as_a_table_does
--- PostgreSQL locks all rows of the view first, and so sorts by the new values.
+=== a_barrier_view_is_sorted_after_its_lock_and_a_table_before
+-- All rows of the view are locked first, and so are sorted by their new values.
 \except rc-snapshot: only PostgreSQL's READ COMMITTED rechecks a row
 CREATE TABLE jobs (id int PRIMARY KEY, rank int); INSERT INTO jobs VALUES (1, 1), (2, 2); CREATE VIEW own WITH (security_barrier) AS SELECT * FROM jobs WHERE id > 0;
 --> CREATE TABLE
@@ -867,9 +867,7 @@ COMMIT;
 --> 1 | 3
 [c] ...
 --> id:int4 | rank:int4
---> 1 | 3
---[postgres]> id:int4 | rank:int4
---[postgres]> 2 | 2
+--> 2 | 2
 
 === a_changed_row_finds_its_new_partner_in_a_union_all
 -- Fixed (S2): the row kept its old partner or had none, which was the answer of neither PostgreSQL nor any serial order.

@@ -9,6 +9,7 @@
 
 use super::lost::gather;
 use crate::state::State;
+use crate::state::buffer::Read;
 use crate::state::schema::{guard_key, guarded_table};
 use crate::{Result, Transaction};
 use protocol::message::check::{LockLeaseId, QueueMode};
@@ -42,8 +43,9 @@ impl LoadedParents {
         self.keys.is_empty() && self.unheld.is_empty()
     }
 
-    pub(super) fn keys(&self) -> impl Iterator<Item = &Key> {
-        self.keys.iter()
+    /// Whether `read` is of the existence of one.
+    pub(super) fn are_required_by(&self, read: &Read) -> bool {
+        read.is_existence && self.keys.contains(read.target.start())
     }
 
     pub(super) fn note(&mut self, keys: &[Key], most: usize) {

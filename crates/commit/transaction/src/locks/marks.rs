@@ -21,9 +21,8 @@ pub(super) fn sharing_of(key: &Key) -> Option<Sharing> {
 impl State {
     /// The keys that get a shared touch beside the write set, in order.
     pub(crate) fn shared_marks(&self, pace: &Pace) -> Vec<&Key> {
-        let is_shared = |read: &&Read| read.sharing.is_some();
+        let is_shared = |read: &&Read| read.sharing.is_some() || self.loaded_parents.are_required_by(read);
         let keys = pace.over(self.reads.iter()).filter(is_shared).map(|read| read.target.start());
-        let keys = keys.chain(pace.over(self.loaded_parents.keys()));
         let mut keys =
             Vec::from_iter(keys.filter(|key| self.writes.get(key).is_none() && !self.staged.contains(key)));
         keys.sort_unstable();
