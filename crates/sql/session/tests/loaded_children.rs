@@ -154,7 +154,10 @@ fn a_copy_that_has_kept_its_locks_fails_no_holder_of_another_parent() {
 /// The child's lock is lost, and the new checkers have forgotten its snapshot. So storage compares what it has read.
 #[test]
 fn a_child_whose_parent_lock_was_lost_commits_only_if_it_has_missed_nothing_of_the_holders() {
-    for (look, outcome) in [("SELECT FROM lines WHERE id = 9", "COMMIT"), ("SELECT lines FROM orders WHERE id = 1", "ERROR 40001")] {
+    for (look, outcome) in [
+        ("SELECT FROM lines WHERE id = 9", "COMMIT"),
+        ("SELECT lines FROM orders WHERE id = 1", "ERROR 40001"),
+    ] {
         let mut world = World::new();
         world.set_up(
             "CREATE TABLE orders (id int PRIMARY KEY, lines int); INSERT INTO orders VALUES (1);

@@ -6,9 +6,9 @@
 //! Invariant: a commit that writes anything has a write or a mark at each row that it has locked, and at each
 //! [parent lock](super::parents) that it shares. That holds at every level, since the next holder's may be another.
 
+use crate::Transaction;
 use crate::state::State;
 use crate::state::buffer::{Read, Sharing};
-use crate::Transaction;
 use governor::Pace;
 use protocol::message::check::QueueMode;
 use protocol::{Key, TableId};

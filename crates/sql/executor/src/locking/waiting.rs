@@ -46,7 +46,14 @@ impl<R> Found<R> {
     /// See [`Execution::snapshot_of_found_rows`] for `found_at`.
     pub fn new(found_at: Option<Epoch>, rows: impl IntoIterator<Item = (usize, R)>) -> Found<R> {
         let (places, keys) = rows.into_iter().unzip();
-        Found { keys, places, snapshots: found_at.zip(found_at), may_differ: false, has_left_out: false, may_look_again: false }
+        Found {
+            keys,
+            places,
+            snapshots: found_at.zip(found_at),
+            may_differ: false,
+            has_left_out: false,
+            may_look_again: false,
+        }
     }
 
     /// For rows whose keys are those at a `snapshot` that may be later than the one at which they were found.

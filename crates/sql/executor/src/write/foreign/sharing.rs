@@ -55,7 +55,8 @@ pub(super) async fn lock(
     let wait = wait.unwrap_or(Wait::No);
     // That a parent stays is required already. That one is missing counts as read, since its error may be caught.
     if let Some(place) = found.iter().position(Option::is_none) {
-        let missing = parents.iter().zip(found).skip(place).filter(|it| it.1.is_none()).map(|it| it.0.clone());
+        let missing =
+            parents.iter().zip(found).skip(place).filter(|it| it.1.is_none()).map(|it| it.0.clone());
         transaction.get(&Vec::from_iter(missing), protocol::row::Columns::NONE).await?;
     }
     if names_rows(context, key) {
