@@ -94,6 +94,9 @@ messages! {
     Tables(load::Tables),
 
     Relayed(read::Relayed),
+
+    Congested(read::Congested),
+    TimedRead(read::TimedRead),
 }
 
 impl Message {
@@ -101,6 +104,14 @@ impl Message {
     pub fn answered_read(beginning: &[u8]) -> Option<u64> {
         let ((kind, id), _) = postcard::take_from_bytes(beginning).ok()?;
         matches!(kind, Kind::ReadReply).then_some(id)
+    }
+
+    /// The read that it puts to a store, in either form.
+    pub fn read(&self) -> Option<&read::Read> {
+        match self {
+            Message::Read(read) | Message::TimedRead(read::TimedRead { read, .. }) => Some(read),
+            _ => None,
+        }
     }
 
     /// These need not wake a node that [says so](crate::Node::may_defer).
@@ -148,6 +159,7 @@ impl Message {
                 | AppendReply(_)
                 | Detour(detour::Detour::Passed { .. })
                 | ReadReply(_)
+                | Congested(_)
                 | Relayed(
                     read::Relayed::Passed { .. }
                         | read::Relayed::Return { .. }

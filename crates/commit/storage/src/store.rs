@@ -28,13 +28,14 @@ use crate::engine::{Engine, Error, Result, Snapshot, Walk};
 use crate::fold::{bring_up_to_date, by_key, emptied};
 use crate::holds::Holds;
 use crate::index::{Batch, Index, Rows, Stamp};
+use crate::pace::Pace;
 use crate::record::Record;
 use crate::row_log::RowLog;
 use bytes::Bytes;
 use gaps::Gaps;
 use protocol::{
-    Changes, CutId, Epoch, Era, Key, KeyRange, KeySet, NodeId, Operation, TableId, Time, Timeline, Topology,
-    codec, timing,
+    Changes, Context, CutId, Epoch, Era, Key, KeyRange, KeySet, NodeId, Operation, TableId, Time, Timeline,
+    Topology, codec, timing,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -100,6 +101,8 @@ pub struct Store<E: Engine> {
     pub holds: Holds<E>,
     pub log: ChangeLog,
     pub row_log: RowLog,
+    /// The keys that the row log follows, and that are not held.
+    logged_without_rows: KeySet,
     owner: Owner,
     applied: Epoch,
     is_amid_epoch: bool,
@@ -158,6 +161,7 @@ impl<E: Engine> Store<E> {
             gaps,
             log,
             row_log: RowLog::default(),
+            logged_without_rows: KeySet::default(),
             holds: Holds::new(config.clone()),
             commits: 0,
             rows_written: 0,
@@ -189,6 +193,7 @@ impl<E: Engine> Store<E> {
         self.gaps = Gaps::new(Record::Gaps.read(&[], &rows)?.unwrap_or_default());
         self.log = ChangeLog::load(&rows)?;
         self.row_log = RowLog::load(&rows)?;
+        self.logged_without_rows = self.row_log.logged().without(&self.held);
         self.topology_version = Record::TopologyVersion.read(&[], &rows)?;
         let of_format_7 =
             CutId { timeline: Timeline::default().in_era(self.era()), epoch: self.applied, digest: 0 };
@@ -236,7 +241,7 @@ impl<E: Engine> Store<E> {
         }
         (self.held, self.replicas, self.held_since, self.topology_version) = Default::default();
         (self.gaps, self.log, self.row_log, self.ahead, self.is_amid_epoch) = Default::default();
-        (self.attaching, self.unsettled) = Default::default();
+        (self.attaching, self.unsettled, self.logged_without_rows) = Default::default();
         self.holds.unload();
         (self.applied, self.oldest) = Default::default();
         self.empty_ranges.forget_all();
@@ -333,8 +338,8 @@ impl<E: Engine> Store<E> {
     }
 
     /// Looks up in the newest rows what would have spared this turn's readers some work.
-    pub fn learn_from_reads(&mut self) -> Result<()> {
-        self.index.learn_from_misses(&self.held, &self.engine)?;
+    pub fn learn_from_reads(&mut self, pace: &Pace, context: &Context) -> Result<()> {
+        self.index.learn_from_misses(&self.held, &self.engine, pace, context)?;
         // A row that has been written with a later stamp would never cut the stretch.
         if let Some((wished, filters)) = self.empty_ranges.take_wish()
             && !self.is_amid_epoch
@@ -345,6 +350,11 @@ impl<E: Engine> Store<E> {
             self.empty_ranges.learn(keys, filters, &self.index.newest(), now)?;
         }
         Ok(())
+    }
+
+    /// Reads rows into the cache that nobody has asked for yet. Returns when it wants to go on.
+    pub fn warm_up(&mut self, pace: &Pace, context: &Context) -> Time {
+        self.index.warm_up(&self.held, &self.engine, pace, context)
     }
 
     pub fn hold(&mut self, epoch: Epoch, now: Time) {
