@@ -34,8 +34,13 @@ To force that move, the searcher commits its counter's whole row. We first only 
 
 ## Cost and what is left
 
-A transaction that updates a counter and then finds a row locked gets 40001 if another transaction changes that counter meanwhile. One with locks and a delta gets it if such a transaction commits first.
+A transaction that updates a counter and then finds a row locked gets 40001 if another transaction changes that counter meanwhile. One with a delta and a lock or another write gets it if such a transaction commits first.
 That is needless if it had taken its locks before its delta. Until the cluster has version 11, only the first of the two rules is in force.
+
+The tester of this fix, a model, found that a holder with only a child's hint still passed, which is mended. These remain open, with two marked tests in `tests/bugs/isolation`:
+
+- The update and the search are in one statement, so the delta is not yet among the writes when the row is skipped. The lock's operator would have to tell the transaction of the statement's unwritten changes.
+- A session's advisory lock is refused, or `statement_timeout` ends a wait. Neither passes the one place that notes a refusal.
 
 ## Tests
 

@@ -159,3 +159,26 @@ DO $$ BEGIN INSERT INTO orders VALUES (7); EXCEPTION WHEN foreign_key_violation 
 --> ok
 COMMIT;
 --> ERROR 40001
+
+=== a_holders_delta_fails_after_a_search_that_skipped_its_childs_parent
+-- Fixed (S2): the same, where the holder has only added a child of the cart.
+\except rc-postgresql: there the second update waits for the first
+\except postgres: the same
+CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
+    CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL, seen bool); INSERT INTO carts VALUES (1, 1);
+    CREATE TABLE lines (id int PRIMARY KEY, cart int REFERENCES carts);
+--> ok
+[a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[a] INSERT INTO lines VALUES (1, 1);
+--> ok
+[b] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[b] SELECT id FROM carts WHERE customer = 1 LIMIT 1 FOR UPDATE SKIP LOCKED;
+--> id:int4
+[b] INSERT INTO carts VALUES (2, 1);
+--> INSERT 0 1
+[b] COMMIT;
+--> COMMIT
+[a] COMMIT;
+--> ERROR 40001

@@ -4,7 +4,7 @@
 //! turns there. A delta takes no turn, and no read set has a lock in it. So the two must not both commit:
 //!
 //! - Whoever has found a row locked counts the rows of its deltas as read. It fails if the rival commits first.
-//! - Its commit touches the *turn* of each row that it had updated or locked by then. A rival that holds locks passes
+//! - Its commit touches the *turn* of each row that it had updated or locked by then. A rival that may hold a key passes
 //!   no such touch with its own delta. It looks only when its snapshot moves, which that commit forces.
 
 use super::State;
@@ -82,7 +82,11 @@ impl State {
 
     /// The turns that must be untouched if its snapshot is to move, each with its row.
     pub(super) fn turns_not_taken(&self) -> Vec<(Key, Key)> {
-        let rows = if self.queue_entries.has_locks() { self.writes.unlocked_deltas() } else { Vec::new() };
+        let mut rows = self.writes.unlocked_deltas();
+        // Any other write may have come with a hint that keeps others out, as a child's does at its parent.
+        if !self.queue_entries.has_locks() && self.writes.iter().len() == rows.len() {
+            rows.clear();
+        }
         rows.into_iter().map(|row| (turn_of(&row), row)).collect()
     }
 }
