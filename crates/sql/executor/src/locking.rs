@@ -413,7 +413,7 @@ pub(super) async fn lock_first(
 
 fn check_room_for_locks(transaction: &Transaction, rows: &[Vec<Key>]) -> types::Result<()> {
     let room = MOST_LOCKS.saturating_sub(transaction.locks_held());
-    if rows.iter().flatten().filter(|key| !transaction.has_locked(key)).nth(room).is_none() {
+    if governor::paced(rows).flatten().filter(|key| !transaction.has_locked(key)).nth(room).is_none() {
         return Ok(());
     }
     let message = format!("a transaction cannot hold more than {MOST_LOCKS} row locks");

@@ -43,6 +43,8 @@ impl Editor<'_> {
                     || !known.contains(&partition)
                     || before.get(partition) != self.catalog.get(partition)
                 {
+                    // That copies the parent, with the bounds of all its partitions.
+                    governor::work(known.len());
                     let mut child = Table::clone(self.catalog.table(partition));
                     self.conform(&mut child, &parent, old.filter(|_| known.contains(&partition)))?;
                     self.catalog.put(child);
