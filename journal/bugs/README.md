@@ -67,6 +67,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A CALL computed its arguments after each commit](a-call-computed-its-arguments-after-each-commit.md)
 - [A cancel between two tries became 40001](a-cancel-between-two-tries-became-40001.md)
 - [A cancelled advisory lock stayed taken](a-cancelled-advisory-lock-stayed-taken.md)
+- [A cancelled index build went on waiting for a writer](a-cancelled-build-waited-for-a-writer.md)
 - [A cancelled member of a group was answered before its locks were free](a-cancelled-member-kept-its-locks.md)
 - [A cascade crossed a publication's filter](a-cascade-crossed-a-publications-filter.md)
 - [A cascade had a queue for each table](a-cascade-had-a-queue-for-each-table.md)
@@ -109,6 +110,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A comment on a view failed its readers](a-comment-on-a-view-fails-its-readers.md)
 - [A commit on barely later images of the journals was dropped in silence](barely-later-journals-were-dropped-in-silence.md)
 - [A commit waited for a snapshot that was lost](a-commit-waited-for-a-lost-snapshot.md)
+- [A concurrent change waited for the writers that waited for it](a-concurrent-change-waited-for-its-own-waiters.md)
 - [A condition split a group of equal values](a-condition-split-a-group-of-equal-values.md)
 - [A copied zero byte was an empty string](a-copied-zero-byte-was-an-empty-string.md)
 - [A COPY failed for a row that its trigger waited for](a-copy-failed-for-a-row-that-its-trigger-waited-for.md)
@@ -119,6 +121,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A copy showed a row whose right had been revoked](a-copy-showed-a-revoked-row.md)
 - [A copy that started again kept the schema of its first snapshot](an-import-began-again-with-an-old-schema.md)
 - [A copy that started again lacked the new partitions](a-copy-that-started-again-lacked-the-new-partitions.md)
+- [A COPY was sent a setting](a-copy-was-sent-a-setting.md)
 - [A count told a revoked value](a-count-told-a-revoked-value.md)
 - [A crowd buried storage](a-crowd-buried-storage.md)
 - [A crowd failed idle roles and superusers](a-crowd-failed-idle-roles-and-superusers.md)
@@ -187,6 +190,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A dump disabled a trigger before creating it](a-dump-disabled-a-trigger-before-creating-it.md)
 - [A dump forgets the rules of old SQL](a-dump-forgets-the-rules-of-old-sql.md)
 - [A dump had a constraint whose statement failed](a-dump-had-a-constraint-that-failed.md)
+- [A dump kept its transaction_timeout](a-dump-kept-its-transaction-timeout.md)
 - [A dump lost a table whose check calls a function](a-dump-lost-a-table-whose-check-calls-a-function.md)
 - [A dump lost a table whose default needs parentheses](a-default-without-its-parentheses.md)
 - [A dump put a table before its text search configuration](a-dump-put-a-table-before-its-search-configuration.md)
@@ -197,6 +201,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A failed export left its summary](a-failed-export-left-its-summary.md)
 - [A failed FETCH forgot what its cursor had read](a-failed-fetch-forgot-its-reads.md)
 - [A failed start logged no JSON](a-failed-start-logged-no-json.md)
+- [A failed statement stopped its transaction's clock](a-failed-statement-stopped-its-transactions-clock.md)
 - [A far journal never seemed awake](a-far-journal-never-seemed-awake.md)
 - [A fence took sound rows whose keys were long](a-fence-took-sound-rows-with-long-keys.md)
 - [A fence took the live rows around deleted ones](a-fence-took-the-rows-around-deleted-ones.md)
@@ -260,6 +265,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A large delete stopped every stream for good](old-rows-stopped-a-stream.md)
 - [A large DELETE was refused by full disks](a-large-delete-was-refused-by-full-disks.md)
 - [A large insert met its memory limit sooner](a-large-insert-met-its-memory-limit-sooner.md)
+- [A large load was blamed for old orphans](a-load-was-blamed-for-old-orphans.md)
 - [A large load was checked against keys that were off](a-load-ignored-that-keys-were-off.md)
 - [A large statement stopped its thread's other sessions, and cost them their locks](a-large-statement-took-a-bystanders-lock.md)
 - [A large write came as its net effect](a-large-write-came-as-its-net-effect.md)
@@ -271,6 +277,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A later tenure hid the commits that an override had lost](a-later-tenure-hides-an-override.md)
 - [A lateral call ran for rows that NOT EXISTS rejects](a-lateral-call-ran-before-not-exists.md)
 - [A lateral subquery read another row's WITH query](a-postponed-column-read-another-rows-with-query.md)
+- [A leader answered a question about another journal](a-leader-answered-for-another-journal.md)
 - [A leader's machine that loses packets delays commits](a-leaders-machine-that-loses-packets-delays-commits.md)
 - [A lease was born expired](a-lease-was-born-expired.md)
 - [A left join computed nothing from a changed row](a-left-join-computed-nothing-from-a-changed-row.md)
@@ -321,6 +328,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A long value in a query was copied for each bucket](a-long-value-was-copied-for-each-bucket.md)
 - [A look at a drained queue stalled bystanders](a-drained-queue-stalled-bystanders.md)
 - [A lookout watched where its backup had been](a-lookout-watched-where-the-backup-had-been.md)
+- [A lookup through a view did not read the view](a-lookup-through-a-view-did-not-read-the-view.md)
 - [A loop did not test a changed row again](a-loop-did-not-test-a-changed-row-again.md)
 - [A loop left out a changed row beside a function in FROM](a-loop-left-out-a-row-beside-a-function.md)
 - [A loop locked its rows too soon](a-loop-locked-its-rows-too-soon.md)
@@ -373,6 +381,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A new built-in function changed what an old index computes](a-new-built-in-function-changed-an-old-index.md)
 - [A new built-in type hid a user's in stored SQL](a-new-built-in-type-hid-a-users-in-stored-sql.md)
 - [A new checker failed a lone pipeline](a-new-checker-failed-a-lone-pipeline.md)
+- [A new empty column with a foreign key read its whole table](an-empty-column-with-a-key-read-its-table.md)
 - [A new materialized view was not audited](a-new-materialized-view-was-not-audited.md)
 - [A new member escaped a restrictive policy](a-new-member-escaped-a-restrictive-policy.md)
 - [A new partition brought back what an import had skipped](a-new-partition-brought-back-what-an-import-had-skipped.md)
@@ -381,8 +390,10 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A new router streamed a second history to a store of the first](a-new-router-mixed-two-histories.md)
 - [A page of one row had all of its transaction's own](a-page-had-all-of-its-transactions-rows.md)
 - [A pair was tested half as it was](a-pair-was-tested-half-as-it-was.md)
+- [A panic tore a row](a-panic-tore-a-row.md)
 - [A parameter that was cast to a domain was cut short](a-domains-parameter-was-cut-short.md)
 - [A parameter that was used twice got a narrower type](a-parameter-got-a-narrower-type.md)
+- [A parameter was read as its column's old type](a-parameter-was-read-as-its-columns-old-type.md)
 - [A parent that moved to another partition obeyed `ON DELETE`](a-moved-parent-obeyed-on-delete.md)
 - [A parent whose key was written differently seemed deleted](a-respelled-parent-seemed-deleted.md)
 - [A parent's row was read as an index entry](a-parents-row-was-read-as-an-entry.md)
@@ -482,6 +493,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A restored view kept the names of objects as text](a-restored-view-named-objects-in-text.md)
 - [A restriction came before an earlier cascade](a-restriction-came-before-an-earlier-cascade.md)
 - [A resumed backup mixed two histories](a-resumed-backup-mixed-two-histories.md)
+- [A retried pipeline kept its first oids](a-retried-pipeline-kept-its-first-oids.md)
 - [A retry found a constraint that then vanished](a-retry-found-a-constraint-that-then-vanished.md)
 - [A retry that set its sequence further on failed](a-retry-that-set-its-sequence-further-failed.md)
 - [A revision was kept out by its own attempt](a-revision-was-kept-out-by-its-own-attempt.md)
@@ -504,6 +516,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A rollup made an outer column NULL](a-rollup-made-an-outer-column-null.md)
 - [A router held each large commit twice](a-router-held-large-commits-twice.md)
 - [A routine failed for a change of a table that it had yet to use](a-routine-outruns-its-catalog.md)
+- [A routine read the catalog from before its lock](a-routine-read-the-catalog-from-before-its-lock.md)
 - [A routine stays misread for part of a word](a-routine-stays-misread-for-part-of-a-word.md)
 - [A routine that has waited fails at a replaced view](a-routine-that-waited-fails-at-a-replaced-view.md)
 - [A routine's lock vouched for an older snapshot](a-routines-lock-vouched-for-an-older-snapshot.md)
@@ -557,6 +570,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A slot had two consumers](a-slot-had-two-consumers.md)
 - [A slot is lost with moves and repairs](a-slot-is-lost-with-moves-and-repairs.md)
 - [A slot missed a middling load into a table with rows](a-slot-missed-a-middling-load.md)
+- [A slot's exporter counted as idle](a-slots-exporter-counted-as-idle.md)
 - [A slow block ran twice](a-slow-block-ran-twice.md)
 - [A slow gateway, a vanished client and a slow disk went unnoticed](slow-peers-went-unnoticed.md)
 - [A slow lone update failed for a scale](a-slow-lone-update-failed-for-a-scale.md)
@@ -796,9 +810,11 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [An importer failed because another had finished its import](an-importer-failed-when-another-finished.md)
 - [An importer ran a stranger's default](an-importer-ran-a-strangers-default.md)
 - [An importer waited for a vanished gateway](an-importer-waited-for-a-vanished-gateway.md)
+- [An index build's deadlock with a writer was not found](a-builds-deadlock-was-not-found.md)
 - [An index had an invented operator class](an-index-had-an-invented-operator-class.md)
 - [An index kept its old entries when its meaning changed](an-index-whose-meaning-changed.md)
 - [An index kept the time at which it was made](an-index-kept-the-time-at-which-it-was-made.md)
+- [An index missed a change of a search configuration that a standard body named](an-index-missed-a-configuration-in-a-standard-body.md)
 - [An index missed a concurrent change of what its function used](an-index-missed-what-its-body-named.md)
 - [An index on a safe cast missed a new label](an-index-on-a-safe-cast-missed-a-label.md)
 - [An index printed values in another style than its reader](an-index-printed-in-another-style.md)
@@ -836,6 +852,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [An undone write still guarded its table](an-undone-write-still-guarded-its-table.md)
 - [An unfinished change had lasting effects](an-unfinished-change-had-effects.md)
 - [An unfinished check was copied](an-unfinished-check-was-copied.md)
+- [An unnamed statement failed for a new column](an-unnamed-statement-failed-for-a-new-column.md)
 - [An update did not lock its parent's table](an-update-did-not-lock-its-parents-table.md)
 - [An update through a root lacked its old row](an-update-through-a-root-lacked-its-old-row.md)
 - [An update through a view took the table's default](an-update-through-a-view-took-the-tables-default.md)
@@ -876,6 +893,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [Deleting a parent with a NULL removed another row's index entry](a-null-parent-took-another-entry.md)
 - [Deltas overflowed a check's sum](deltas-overflowed-a-checks-sum.md)
 - [Deltas overran full disks](deltas-overran-full-disks.md)
+- [Detaching an empty partition stopped a sale](detaching-a-partition-stopped-a-sale.md)
 - [Diagnostics told of hidden rows](diagnostics-told-of-hidden-rows.md)
 - [Doubtful names and locks were misjudged](doubtful-names-and-locks-were-misjudged.md)
 - [DROP INDEX took a partition's primary key](drop-index-took-a-partitions-primary-key.md)
@@ -1005,6 +1023,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [Some literals reached the statistics of statements](a-literal-reached-the-statistics.md)
 - [Some loads of narrow rows replaced their table](some-loads-of-narrow-rows-replaced-their-table.md)
 - [Some losses fired no alert](some-losses-fired-no-alert.md)
+- [Some pipelines are not retried](some-pipelines-are-not-retried.md)
 - [Some statements that had waited still took other rows](some-waiting-statements-took-other-rows.md)
 - [Splitting a JSON array read its elements](splitting-a-json-array-read-its-elements.md)
 - [statement_timestamp() moved within a query string](statement-timestamp-moved-within-a-query-string.md)
@@ -1038,6 +1057,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [The filling of an index failed the table's writers](the-filling-of-an-index-failed-its-writers.md)
 - [The first batch of a rewrite never got through](a-first-batch-never-got-through.md)
 - [The first copy applied a void filter](the-first-copy-applied-a-void-filter.md)
+- [The first sale waited for cold stores](the-first-sale-waited-for-cold-stores.md)
 - [The first superuser's login lacked its defaults](a-login-lacked-its-defaults.md)
 - [The folded constants of checks stayed, and nobody was charged](folded-constants-stayed-uncharged.md)
 - [The gateway gave locks away as if they were hints](locks-are-given-away-as-hints.md)

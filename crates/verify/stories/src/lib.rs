@@ -6,9 +6,11 @@
 
 mod configuration;
 mod driver;
+mod metering;
 mod recording;
 mod remote;
 mod reply;
+pub mod scenes;
 mod server;
 mod simulated;
 mod story;
