@@ -306,6 +306,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A lock stayed taken after an undone demotion](a-lock-stayed-taken-after-an-undone-demotion.md)
 - [A lock that timed out waited for its cleanup](a-lock-that-timed-out-waited-for-its-cleanup.md)
 - [A lock was handed over across a missed generation](a-lock-was-handed-over-across-a-missed-generation.md)
+- [A lock's holder left no mark in a database with PostgreSQL's READ COMMITTED](a-holder-at-read-committed-left-no-mark.md)
 - [A locking cursor lost a row whose key had changed](a-locking-cursor-lost-a-moved-row.md)
 - [A locking cursor moved the snapshot under another cursor](a-locking-cursor-moved-anothers-snapshot.md)
 - [A locking cursor returned a row with an outdated stamp](a-cursor-missed-a-new-stamp.md)
@@ -606,6 +607,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A statement that had committed was reported as failed](an-error-after-the-commit.md)
 - [A statement that had waited read an index at a snapshot from before its filling](a-statement-read-an-index-at-a-snapshot-before-its-filling.md)
 - [A statement that had waited saw its rival's other rows](a-waiting-statement-saw-its-rivals-other-rows.md)
+- [A statement that had waited took other rows than PostgreSQL's](a-statement-that-could-not-recheck-took-new-rows.md)
 - [A statement that had waited took rows that came later](a-second-run-finds-other-rows.md)
 - [A statement that was run again whole took new rows](a-second-run-met-new-rows.md)
 - [A statement took memory before its first checkpoint](a-statement-took-memory-before-its-first-checkpoint.md)
