@@ -396,8 +396,8 @@ async fn await_word(mut word: Receiver<Word>, progress: &Progress, stop: Stop<'_
         Either::Right(_) if progress.phase.get() == Phase::Committing => word.await,
         Either::Right(_) => {
             progress.phase.set(Phase::Broken);
+            // Its locks are in the baton. That is dropped before any verdict is sent, or comes back to be dropped here.
             progress.runner.take().into_iter().for_each(Waker::wake);
-            // Its locks are in the baton, which has been dropped by then, or comes back to be dropped here.
             drop(word.await);
             Word::Verdict(Err(Error::Interrupted))
         }

@@ -366,7 +366,17 @@ fn in_group<const N: usize, T>(
     member: impl AsyncFn(usize, &mut Connection) -> String,
     meanwhile: impl AsyncFnOnce(&mut Connection, &[session::Canceller]) -> T,
 ) -> ([String; N], T) {
-    let (mut holder, gateway, take) = (world.connect(), world.connect(), take());
+    in_group_at(&world.connect(), world, ending, member, meanwhile)
+}
+
+fn in_group_at<const N: usize, T>(
+    gateway: &Connection,
+    world: &mut World,
+    ending: &str,
+    member: impl AsyncFn(usize, &mut Connection) -> String,
+    meanwhile: impl AsyncFnOnce(&mut Connection, &[session::Canceller]) -> T,
+) -> ([String; N], T) {
+    let (mut holder, take) = (world.connect(), take());
     world.cluster.block_on(join_all((0..4).map(async |_| gateway.neighbour().ask(&take).await)));
     world.ask(&mut holder, &format!("BEGIN; {take}"));
     let mut connections = [(); N].map(|()| gateway.neighbour());
@@ -388,7 +398,7 @@ fn take() -> String {
     TAKE.replace("$tier", "1")
 }
 
-/// It takes about a millisecond for each ten `lookups`.
+/// It takes about a millisecond for each five `lookups`.
 fn dawdling(lookups: u32) -> String {
     format!(
         "CREATE FUNCTION dawdle() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
@@ -435,29 +445,33 @@ fn only_a_first_statement_follows() {
 
 #[test]
 fn a_member_that_is_cancelled_is_answered_at_once_and_with_its_locks_free() {
-    let mut world = world(1);
-    world.set_up(&dawdling(4000));
-    let (rival, clock) = (std::cell::RefCell::new(Some(world.connect())), world.cluster.clock());
-    let cancelled_at = Cell::new(Time::NEVER);
-    let member = async |place: usize, it: &mut Connection| {
-        if place == 1 {
-            return it.ask(&format!("{}; SELECT dawdle()", take())).await;
-        }
-        let told = it.ask(&format!("{}; UPDATE wallets SET spent = 1 WHERE id = 3", take())).await;
-        assert!(
-            clock.now() - cancelled_at.get() < Duration::from_millis(20),
-            "it has waited for its follower"
-        );
-        let mut rival = rival.take().unwrap();
-        format!("{told}, {}", rival.ask("SELECT id FROM wallets WHERE id = 3 FOR UPDATE NOWAIT").await)
-    };
-    let cancel = async |other: &mut Connection, members: &[session::Canceller]| {
-        other.wait(50).await;
-        cancelled_at.set(clock.now());
-        members[0].cancel();
-    };
-    let ([first, second], ()) = in_group(&mut world, "COMMIT", member, cancel);
-    assert_eq!([first, second], ["ERROR 57014, 3", "6; dawdle:int4; 0"]);
+    for millis in [60, 64] {
+        let mut world = world(1);
+        let gateway = world.set_up(&dawdling(40));
+        // The follower is then in the middle of a long wait when the cancel comes.
+        let (from, to) =
+            (world.cluster.topology().nodes_in(Role::Storage).collect(), vec![world.gateway_of(&gateway)]);
+        let effect = Effect::Slow { by: Duration::from_millis(8) };
+        world.cluster.world.network.disturb(Disturbance { from, to, effect, until: Time::NEVER });
+        let (rival, clock) = (Cell::new(Some(world.set_up("SELECT FROM wallets"))), world.cluster.clock());
+        let cancelled_at = Cell::new(Time::ZERO);
+        let member = async |place: usize, it: &mut Connection| {
+            if place == 1 {
+                return it.ask(&format!("{}; SELECT dawdle()", take())).await;
+            }
+            let told = it.ask(&format!("{}; UPDATE wallets SET spent = 1 WHERE id = 3", take())).await;
+            assert!(clock.now() - cancelled_at.get() < Duration::from_millis(3), "{told} has come late");
+            let mut rival = rival.take().unwrap();
+            format!("{told}, {}", rival.ask("SELECT id FROM wallets WHERE id = 3 FOR UPDATE NOWAIT").await)
+        };
+        let cancel = async |other: &mut Connection, members: &[session::Canceller]| {
+            other.wait(millis).await;
+            cancelled_at.set(clock.now());
+            members[0].cancel();
+        };
+        let ([first, second], ()) = in_group_at(&gateway, &mut world, "COMMIT", member, cancel);
+        assert_eq!([first, second], ["ERROR 57014, 3", "6; dawdle:int4; 0"]);
+    }
 }
 
 #[test]
@@ -504,7 +518,7 @@ fn a_followers_number_is_drawn_only_once_its_table_has_a_writer() {
     let mut world = world(1);
     world.set_up(&format!(
         "{}; CREATE TABLE outbox (id int PRIMARY KEY DEFAULT nextval('entries_id_seq')); {}",
-        dawdling(300),
+        dawdling(120),
         ["INSERT INTO entries DEFAULT VALUES"; 20].join("; ")
     ));
     let send = "INSERT INTO outbox DEFAULT VALUES RETURNING id";
@@ -515,11 +529,12 @@ fn a_followers_number_is_drawn_only_once_its_table_has_a_writer() {
     let member =
         async |place: usize, it: &mut Connection| it.run(&texts[place]).await.unwrap().pop().unwrap();
     let poll = async |other: &mut Connection, _: &[_]| {
-        other.wait(15).await;
+        other.wait(8).await;
         let writers = "SELECT count(*) FROM pg_locks WHERE relation = 'outbox'::regclass";
         (other.ask(send).await, other.ask(writers).await)
     };
-    let ([_, later], (seen, writers)) = in_group(&mut world, "COMMIT", member, poll);
+    let gateway = world.connect();
+    let ([_, later], (seen, writers)) = in_group_at(&gateway, &mut world, "COMMIT", member, poll);
     assert_eq!(writers, "0");
     assert!(later.parse::<u32>().unwrap() > seen.parse().unwrap(), "{later} has filled a gap before {seen}");
 }
