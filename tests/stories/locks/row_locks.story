@@ -1359,3 +1359,40 @@
 --> 0
 [holder] COMMIT;
 --> COMMIT
+
+=== a_lock_that_was_requested_beside_a_read_is_nobodys_until_it_is_wanted
+-- Fixed (S2): a row that an UPDATE had only looked at stayed locked for the rest of its statement.
+CREATE TABLE seats (id int PRIMARY KEY, buyer text); INSERT INTO seats VALUES (1, 'Ann');
+--> CREATE TABLE
+--> INSERT 0 1
+WITH sold AS (UPDATE seats SET buyer = 'Bob' WHERE id = 1 AND buyer IS NULL RETURNING id) SELECT pg_sleep(count(*) + 2) IS NULL AS slept FROM sold;
+--> waits
+[b] SELECT id FROM seats WHERE id = 1 FOR UPDATE SKIP LOCKED;
+--> id:int4
+--> 1
+[b] SELECT id FROM seats WHERE id = 1 FOR UPDATE NOWAIT;
+--> id:int4
+--> 1
+...
+--> slept:bool
+--> f
+-- This one comes to want the row, which another has taken meanwhile.
+BEGIN;
+--> BEGIN
+UPDATE seats SET buyer = 'Cy' WHERE id = 1 AND pg_sleep(id) IS NOT NULL;
+--> waits
+[b] BEGIN; SELECT id FROM seats WHERE id = 1 FOR UPDATE NOWAIT;
+--> BEGIN
+--> id:int4
+--> 1
+[b] SELECT pg_sleep(1.5) IS NULL AS slept;
+--> slept:bool
+--> f
+...
+--> waits
+[b] ROLLBACK;
+--> ROLLBACK
+...
+--> UPDATE 1
+COMMIT;
+--> COMMIT

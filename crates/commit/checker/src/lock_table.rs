@@ -137,8 +137,7 @@ struct Requester {
     has_gone_last: bool,
     /// See [`doubts`].
     doubted_since: Option<Time>,
-    /// Its gateway has only guessed that it will want its keys, and has not vouched for them since.
-    is_foreseen: bool,
+    guess: doubts::Guess,
 }
 
 impl Queue {
@@ -206,9 +205,7 @@ impl Queue {
     /// Whoever is behind another's shared queue entry that it conflicts with has not been told that its lock has
     /// been granted, nor that it is next. So to join those sharers takes nothing from anybody but time.
     fn advance_sharer(&mut self, entry: (TransactionId, QueueMode), precedence: Precedence) {
-        if matches!(precedence, Precedence::None | Precedence::Last | Precedence::Foreseen)
-            || !entry.1.is_shared()
-        {
+        if !matches!(precedence, Precedence::OverWaiters | Precedence::OverAll) || !entry.1.is_shared() {
             return;
         }
         let sharers = self.entries.iter().take_while(|(_, mode)| *mode == entry.1).count();
@@ -601,14 +598,14 @@ impl LockTable {
             request.precedence = Precedence::None;
         }
         let requester = self.admit(id, transaction, context.now);
-        (requester.waiting, requester.is_foreseen) = (None, request.precedence == Precedence::Foreseen);
+        (requester.waiting, requester.guess) = (None, requester.guess.after(request.precedence));
         // Whoever is in an heir's way has committed already, and the stream is about to say so.
         let is_early = requester.is_heir && request.snapshot > history.position();
         let (obstacle, lease_id) = (requester.advance(&request).cloned(), requester.lease_id);
         let is_early = is_early
             || obstacle.as_ref().is_some_and(|slot| request.recall_forecasts(slot, intents, context));
         self.stir_behind_hints(&request);
-        obstacle.iter().for_each(|slot| self.recall_foreseen_lock(&request, slot, context));
+        obstacle.iter().for_each(|slot| self.recall_guess(&request, slot, wait, context));
         match &obstacle {
             Some(slot) => request.put_off_check(Refusal::Locked(slot.key.clone()), context),
             None => self.due_checks.extend(request.take_check(history)),
@@ -848,7 +845,7 @@ impl LockTable {
                 if let Some(slot) = obstacle.as_ref().filter(|_| !self.is_behind) {
                     request.ask_for_preview(*id, slot, *wait, context);
                 }
-                obstacle.iter().for_each(|slot| self.recall_foreseen_lock(request, slot, context));
+                obstacle.iter().for_each(|slot| self.recall_guess(request, slot, *wait, context));
                 self.requesters.get_mut(&transaction).expect("it was found above").waiting = Some(waiting);
             }
         }

@@ -31,7 +31,7 @@ use crate::locks::request::PendingRequest;
 use crate::locks::waiting::Waited;
 use crate::state::buffer::Sharing;
 use crate::{Error, Isolation, LockMode, Result, Transaction};
-use protocol::message::check::{News, Question, QueueMode, Reply, WaitLimit};
+use protocol::message::check::{LockRequest, News, Question, QueueMode, Reply, WaitLimit};
 use protocol::{Epoch, Key, Node, Topology, rarely};
 use std::time::Duration;
 
@@ -84,7 +84,8 @@ impl Transaction {
         }
         // Any other could be in a deadlock, and must hear at once whom it waits for.
         let wait = if is_newcomer && !backs_off { WaitLimit::UntilChanged } else { WaitLimit::None };
-        let (request, mut pending) = (self.enter_queues(owner.node, keys, mode), PendingRequest::default());
+        let (precedence, mut pending) = (self.precedence_of_expected(keys), PendingRequest::default());
+        let request = LockRequest { precedence, ..self.enter_queues(owner.node, keys, mode) };
         let check = self.check_with_lock_request(owner.node, keys, mode);
         pending.ask(&self.database, owner.node, Question::Lock { request, wait, check });
         self.state().queue_entries.ahead = Some(Ahead::new(keys, mode, pending, true));

@@ -140,8 +140,8 @@ pub enum FromChecker {
     BasedSequence(FromOwner, Basis),
     /// Somebody has waited for a while for a lock of this transaction. From version 10 on.
     Awaited(TransactionId),
-    /// Somebody wants a key that this transaction has requested as [`Precedence::Foreseen`]. The gateway is to release it, or
-    /// else to say that it [holds](Question::Holds) it. From version 11.
+    /// Somebody wants a key that this transaction may have requested on a [guess](Precedence::Foreseen). The gateway is to release
+    /// its guesses, and to say that it [holds](Question::Holds) the rest. From version 11.
     RecallLock(TransactionId),
 }
 
@@ -444,6 +444,9 @@ pub enum Precedence {
     /// Nobody. The transaction is only expected to want the keys, so it is [recalled](FromChecker::RecallLock) as soon as anybody
     /// else does. From version 11.
     Foreseen,
+    /// Nobody. Its statement is reading the rows, and may reject them. So it is recalled for whoever will not wait, or has waited
+    /// for long enough to ask again. From version 11.
+    Expected,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

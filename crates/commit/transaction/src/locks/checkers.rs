@@ -8,7 +8,9 @@ use crate::locks::queue_entries::MOST_KEYS_AT_ONCE;
 use crate::oneshot::{self, Sender};
 use crate::stopwatch::Stopwatch;
 use protocol::message::append::Appended;
-use protocol::message::check::{LockLeaseId, Preview, Question, QueueMode, Reply, ToChecker, Waiter};
+use protocol::message::check::{
+    LockLeaseId, Precedence, Preview, Question, QueueMode, Reply, ToChecker, Waiter,
+};
 use protocol::message::cut::Cut;
 use protocol::{
     Changes, Context, Epoch, Generation, HashMap, Key, NodeId, Time, Topology, TransactionId, limits,
@@ -20,6 +22,7 @@ use std::rc::Weak;
 
 /// A holder gives previews to this many waiters at most. The rest hear from their checker.
 const MOST_WAITERS: usize = 8;
+const MOST_EXPECTED: usize = limits::SHORT_LIST;
 
 /// Once the keys that have been given back take more in all, the leases that have more than a few forget theirs. One that
 /// is forgotten while its queue is being transferred stays locked until its transaction ends.
@@ -61,6 +64,10 @@ struct Lease {
     has_moved: bool,
     /// All that it has asked for is a [foreseen lock](super::foreseen).
     is_foreseen: bool,
+    /// The keys that it has requested [beside their read](super::foreseen), and has not wanted yet, each with its checker.
+    expected: SmallVec<[(NodeId, Key); 2]>,
+    /// Some of those have been given back since it last requested any.
+    has_lost_expected: bool,
     /// The keys that it has left, or kept only in this mode, and has not asked for since. Their queues may have been
     /// transferred before that was read.
     given_back: GivenBack,
@@ -70,6 +77,15 @@ struct Lease {
     waiters: Vec<(NodeId, Waiter)>,
     /// Its latest entry, once that is in a journal.
     entry: Option<(Appended, Changes)>,
+}
+
+impl Lease {
+    fn expect(&mut self, checker: NodeId, keys: &[Key]) {
+        self.expected.extend(keys.iter().map(|key| (checker, key.clone())));
+        // The oldest then stay until their statement ends.
+        self.expected.drain(..self.expected.len().saturating_sub(MOST_EXPECTED));
+        self.has_lost_expected = false;
+    }
 }
 
 #[derive(Default)]
@@ -132,6 +148,10 @@ impl Checkers {
             && let Some(lease) = self.leases.get_mut(&request.transaction)
         {
             request.keys.iter().for_each(|key| _ = lease.given_back.remove(key));
+            lease.expected.retain(|(_, key)| !request.keys.contains(key));
+            if request.precedence == Precedence::Expected {
+                lease.expect(checker, &request.keys);
+            }
         }
         let id = self.backlog(checker).next_question();
         self.outbox.push((checker, ToChecker::Ask { id, question }));
@@ -227,21 +247,42 @@ impl Checkers {
         }
     }
 
-    /// Says whether the transaction's lock is only [foreseen](super::foreseen). False if that has been recalled.
-    pub fn mark_foreseen(&mut self, transaction: TransactionId, is_foreseen: bool) -> bool {
-        self.leases.get_mut(&transaction).map(|lease| lease.is_foreseen = is_foreseen).is_some()
+    /// Says that all which the transaction has requested is a [foreseen lock](super::foreseen).
+    pub fn note_foreseen(&mut self, transaction: TransactionId) {
+        self.leases.get_mut(&transaction).into_iter().for_each(|lease| lease.is_foreseen = true);
     }
 
-    /// Answers a checker's recall of a foreseen lock. Returns whether that is given back.
+    /// A statement is reading the rows of its foreseen lock. False if that has been recalled.
+    pub fn expect_foreseen(&mut self, transaction: TransactionId, checker: NodeId, keys: &[Key]) -> bool {
+        let Some(lease) = self.leases.get_mut(&transaction) else { return false };
+        lease.is_foreseen = false;
+        lease.expect(checker, keys);
+        true
+    }
+
+    /// The transaction wants these `keys`, so no recall takes them any more. False if one may have taken them already.
+    pub fn want(&mut self, transaction: TransactionId, keys: &[&Key]) -> bool {
+        let Some(lease) = self.leases.get_mut(&transaction) else { return false };
+        lease.expected.retain(|(_, key)| !keys.contains(&&*key));
+        !lease.has_lost_expected
+    }
+
+    /// Answers a checker's recall of the transaction's guesses. Returns whether any is given back.
     pub fn recall_lock(&mut self, checker: NodeId, transaction: TransactionId) -> bool {
-        let is_foreseen = self.leases.get(&transaction).map(|lease| lease.is_foreseen);
-        match is_foreseen {
-            Some(true) => self.end_lease(transaction, |_| false),
-            Some(false) => self.vouch(checker, transaction),
-            // Its release or its commit is on its way.
-            None => {}
+        // Without a lease, its release or its commit is on its way.
+        let Some(lease) = self.leases.get_mut(&transaction) else { return false };
+        if lease.is_foreseen {
+            self.end_lease(transaction, |_| false);
+            return true;
         }
-        is_foreseen == Some(true)
+        let keys = Vec::from_iter(lease.expected.iter().filter(|it| it.0 == checker).map(|it| it.1.clone()));
+        let has_any = !keys.is_empty();
+        if has_any {
+            lease.has_lost_expected = true;
+            self.release(transaction, checker, keys);
+        }
+        self.vouch(checker, transaction);
+        has_any
     }
 
     /// Tells `checker` that the transaction lives, and wants its locks there.
@@ -265,6 +306,9 @@ impl Checkers {
     }
 
     pub fn release(&mut self, transaction: TransactionId, checker: NodeId, keys: Vec<Key>) {
+        if let Some(lease) = self.leases.get_mut(&transaction) {
+            lease.expected.retain(|(_, key)| !keys.contains(key));
+        }
         self.note_given_back(transaction, keys.iter().map(|key| (key.clone(), None)));
         self.tell_of_locks(transaction, checker, |after| ToChecker::Release {
             transaction,

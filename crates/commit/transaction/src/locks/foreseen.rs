@@ -1,7 +1,11 @@
-//! The lock that a [head start](crate::state::head_start) requests for a routine which has yet to begin.
+//! Locks that are requested on a guess.
 //!
-//! Invariant: until a statement asks for that very lock, no client can notice it. It is no queue entry of the transaction, so
-//! nothing shows it or relies on it. And its checker recalls it for whoever else wants the row, before refusing anybody.
+//! A [head start](crate::state::head_start) requests a *foreseen* lock for a routine that has yet to begin. That is no queue
+//! entry of the transaction, so nothing shows it or relies on it. And a statement requests *expected* locks beside the read
+//! of their rows, which it may go on to reject.
+//!
+//! Invariant: nobody is refused a row for either. The checker first recalls it, and the gateway gives it back unless a
+//! statement has wanted it by then. The answer to a request that may have been recalled is never used.
 
 use super::by_partition;
 use super::queue_entries::Ahead;
@@ -42,7 +46,7 @@ impl Transaction {
             (LockRequest { precedence: Precedence::Foreseen, ..request }, WaitLimit::UntilChanged);
         let (id, check) = (request.transaction, self.check_with_lock_request(checker, keys, mode));
         pending.ask(&self.database, checker, Question::Lock { request, wait, check });
-        self.database.checkers(|checkers| checkers.mark_foreseen(id, true));
+        self.database.checkers(|checkers| checkers.note_foreseen(id));
         let keys = keys.iter().copied().cloned().collect();
         self.state().queue_entries.foreseen = Some(Box::new(ForeseenLock { checker, keys, mode, pending }));
         true
@@ -57,10 +61,24 @@ impl Transaction {
         };
         let Some(foreseen) = state.queue_entries.foreseen.take_if(is_wanted) else { return };
         let ForeseenLock { checker, keys, mode, pending } = *foreseen;
-        if self.database.checkers(|checkers| checkers.mark_foreseen(state.id, false)) {
+        if self.database.checkers(|checkers| checkers.expect_foreseen(state.id, checker, &keys)) {
             keys.iter().for_each(|key| state.queue_entries.queue(key, checker, mode));
             state.queue_entries.ahead = Some(Ahead::new(&Vec::from_iter(&keys), mode, pending, true));
         }
+    }
+
+    /// For a request of `keys` that travels beside their read. A recall gives up whole queue entries, so they must be new.
+    pub(super) fn precedence_of_expected(&self, keys: &[&Key]) -> Precedence {
+        let are_new = keys.iter().all(|key| self.state().queue_entries.checker_of(key).is_none());
+        let may_be_recalled = are_new && self.database.cluster_version() >= ClusterVersion::V11;
+        if may_be_recalled { Precedence::Expected } else { Precedence::None }
+    }
+
+    /// The statement wants `keys`. Returns the request that was sent ahead for them, unless that has been recalled.
+    pub(super) fn take_request_ahead(&self, keys: &[&Key], mode: QueueMode) -> Option<Ahead> {
+        let state = &mut *self.state();
+        let ahead = state.queue_entries.ahead.take().filter(|ahead| ahead.covers(keys, mode))?;
+        self.database.checkers(|checkers| checkers.want(state.id, keys)).then_some(ahead)
     }
 
     /// Due before any other lock request, since a recall ends the transaction's whole lease.

@@ -549,7 +549,9 @@ impl Transaction {
         // A wait is for the latest request.
         let latest = entries.asked.iter().rev().take(MOST_KEYS_AT_ONCE);
         let unmet = latest.filter_map(|key| {
-            let entry = entries.by_key.get(key)?;
+            // A statement that waits has taken up what it had requested ahead.
+            let entry =
+                entries.by_key.get(key).filter(|_| !entries.ahead.as_ref().is_some_and(|it| it.has(key)))?;
             let is_unmet = entry.hold.is_none() || entry.awaits_upgrade();
             (is_unmet && seen.insert(key)).then(|| awaited(key, entry.wanted))
         });

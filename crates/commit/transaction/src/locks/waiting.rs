@@ -216,7 +216,7 @@ impl Transaction {
         mode: QueueMode,
         wait: Wait,
     ) -> Result<Waited> {
-        let ahead = self.state().queue_entries.ahead.take().filter(|ahead| ahead.covers(keys, mode));
+        let ahead = self.take_request_ahead(keys, mode);
         let mut ahead = match ahead {
             Some(ahead) if wait == Wait::No || !ahead.is_only_for(keys) => ahead.pending,
             Some(ahead) if let Some(lease_id) = ahead.pending.grant() => {
