@@ -28,6 +28,21 @@ A large commit without locks that takes over 2 s gives the poller 40001, althoug
 
 The gateway's own transactions still commit, since it gives back its passes as it stops. The cost is that of any generation: the attempts in flight are made again, once for each `scale` that drops gateways.
 
+## A gateway that is gone for good
+
+It used to block every poller and `DROP DATABASE` until an operator removed it. Placement now lists a gateway as *absent* once it is dead, after 30 s. That begins a generation and stops its commits, just as leaving does, so nobody need ask it.
+The sequencer stamps the epoch at which it comes off the list, and no transaction that began earlier commits there. The 30 s decide only when pollers go on, and never what they are told.
+
+| option | verdict |
+|---|---|
+| The poller that is blocked lists the gateway | Not built. With one link cut between two gateways, any role could keep failing the other's transactions |
+| Placement takes the gateway off the list when it answers | Not built. Placement takes no detours, so one cut link would keep a sound gateway from ever committing |
+| Remove it from the topology | Not built. Its supervisor would not start it again |
+| **Placement lists it, and it takes itself off** | Built. It is then not listed again for five minutes, so a lasting cut costs its open transactions that often |
+
+A gateway that dies again within those five minutes holds pollers up until they are over. One on a machine that is under maintenance is never dead.
+A `REVOKE` still waits for an absent gateway's passes, since those allow reads, which no generation stops.
+
 ## Wrong guesses
 
 - I first had the survey fail if the gateway's first thread knew an older topology than the asker. A slot changes the topology hundreds of times a second, and that thread looks ten times a second. So the asker now names the gateways.

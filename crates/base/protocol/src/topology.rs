@@ -123,6 +123,13 @@ pub struct Topology {
     /// version 10 on.
     #[serde(default, skip_serializing_if = "is_default")]
     pub starved_stores: BTreeMap<String, u8>,
+    /// The gateways that placement has found dead. None commits for a client, so nobody need wait for its answers. One that
+    /// lives after all takes itself off this list. From version 11 on.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub absent_gateways: BTreeSet<NodeId>,
+    /// When each gateway last came off that list. None of its transactions from before then can commit. From version 11 on.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub returns: BTreeMap<NodeId, Epoch>,
     #[serde(skip)]
     pub lineage: Lineage,
 }
@@ -331,6 +338,8 @@ impl Topology {
             removals: BTreeMap::new(),
             tier_edges: TierEdges::default(),
             starved_stores: BTreeMap::new(),
+            absent_gateways: BTreeSet::new(),
+            returns: BTreeMap::new(),
             unsealed: Epoch::default(),
             cold_starts: Vec::new(),
             distance: Duration::ZERO,
@@ -461,6 +470,12 @@ impl Topology {
 
     pub fn zone_of(&self, node: NodeId) -> Option<&str> {
         self.nodes.get(&node)?.zone.as_deref()
+    }
+
+    /// Whether `node` is a gateway that may commit for its clients.
+    pub fn is_present_gateway(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.role == Role::Gateway)
+            && !self.absent_gateways.contains(&node)
     }
 
     pub fn nodes_in(&self, role: Role) -> impl Iterator<Item = NodeId> {

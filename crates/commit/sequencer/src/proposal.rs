@@ -105,7 +105,8 @@ pub fn begins_generation(next: &Topology, current: &Topology) -> bool {
     // No entry or grant from before version 10 names its basis, so none of those may be recovered.
     let is_upgrade = next.cluster_version != current.cluster_version;
     // Nobody asks such a gateway about its writers any more, so what they have sent must be void.
-    let drops_gateway = current.nodes_in(Role::Gateway).any(|gateway| !next.nodes.contains_key(&gateway));
+    let drops_gateway =
+        current.nodes.keys().any(|&it| current.is_present_gateway(it) && !next.is_present_gateway(it));
     next.checkers != current.checkers
         || drops_gateway
         || is_upgrade
@@ -135,6 +136,10 @@ pub fn stamp(next: &mut Topology, current: &Topology, timeline: Timeline, epoch:
     (next.timeline, next.since) = (timeline, epoch);
     next.spent = current.highest_ids();
     next.unsealed = if unseals(next, current) { epoch } else { current.unsealed };
+    next.absent_gateways.retain(|gateway| next.nodes.contains_key(gateway));
+    let returned = current.absent_gateways.difference(&next.absent_gateways).map(|&gateway| (gateway, epoch));
+    let returns = current.returns.clone().into_iter().chain(returned);
+    next.returns = returns.filter(|(gateway, _)| next.nodes.contains_key(gateway)).collect();
     next.generation = match voids_entries || begins_generation(next, current) {
         true => Generation::new(epoch, timeline.nonce),
         false => current.generation,

@@ -13,6 +13,7 @@ pub fn plan(topology: &mut Topology, survey: &Survey, config: &Config, steps: &m
     stand_ins::review(topology, survey, steps);
     let mut planner = Planner { topology, survey, steps };
     planner.remove_drained(config);
+    planner.list_absent_gateways(config);
     planner.open_and_close_journals();
     planner.replace_members();
     planner.replace_checkers();
@@ -108,6 +109,24 @@ impl Planner<'_> {
         let mut staying = self.topology.nodes_in(Role::Gateway).filter(|node| !self.is_draining(*node));
         !self.survey.is_dead(gateway)
             && !staying.any(|node| self.survey.is_ready(node) || machine(node) == machine(gateway))
+    }
+
+    /// A gateway that has returned may be hidden from us only by a cut link. Each listing fails its open transactions, so the
+    /// next waits ten times as long as a death takes.
+    fn list_absent_gateways(&mut self, config: &Config) {
+        let (topology, survey) = (&*self.topology, self.survey);
+        let pause = 10 * config.rounds_until_dead * config.round;
+        let is_due = |gateway: &NodeId| {
+            topology.cluster_version >= protocol::ClusterVersion::V11
+                && survey.is_dead(*gateway)
+                && !survey.is_ready(*gateway)
+                && topology.is_present_gateway(*gateway)
+                && topology.returns.get(gateway).is_none_or(|epoch| epoch.after(pause) <= survey.epoch)
+        };
+        for gateway in Vec::from_iter(topology.nodes_in(Role::Gateway).filter(is_due)) {
+            self.topology.absent_gateways.insert(gateway);
+            self.steps.count("gateways_found_absent");
+        }
     }
 
     fn open_and_close_journals(&mut self) {

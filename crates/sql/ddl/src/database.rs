@@ -210,11 +210,13 @@ impl Editor<'_> {
     }
 
     /// Fails if some session is in the database, or may be, and has not left after a little while.
-    async fn require_unused(&self, database: Oid, name: &str) -> Result<()> {
+    /// Those of an absent gateway do not count, since they can commit nothing.
+    async fn require_unused(&self, database: Oid, name: &str) -> Outcome<()> {
         let (services, question) = (&self.context.services, Question::Close { database });
         let give_up = services.database.now() + WAIT_FOR_SESSIONS;
         loop {
-            let survey = services.host.survey(&question).await;
+            let gateways = services.database.gateways_that_may_commit().await?;
+            let survey = services.host.survey_among(&question, gateways).await;
             let count = |answer: &Answer| {
                 if let Answer::Count { of_database, .. } = answer { *of_database } else { 0 }
             };
@@ -233,7 +235,7 @@ impl Editor<'_> {
                 (count, _) => in_use(format!("There are {count} other sessions using the database.")),
             };
             if services.database.now() >= give_up {
-                return Err(obstacle);
+                return Err(obstacle.into());
             }
             services.database.sleep(WAIT_FOR_SESSIONS / 50).await;
         }

@@ -185,7 +185,7 @@ impl Crew {
 
     /// Whether every worker can serve.
     pub fn is_ready(&self) -> bool {
-        self.statuses().all(|status| status.report.ready)
+        self.statuses().all(|it| it.report.ready && !it.topology.absent_gateways.contains(&self.gateway))
     }
 
     /// Closes up to `count` idle sessions that came through `balancer`, whose next check will show what is left.
@@ -310,6 +310,7 @@ impl Worker {
         tokio::task::spawn_local(self.clone().every(watch::LOOK_EVERY, Worker::look_at_sessions));
         tokio::task::spawn_local(self.clone().find_holders());
         tokio::task::spawn_local(self.engine.clone().tidy());
+        tokio::task::spawn_local(self.database.clone().stay_present());
         let requests = self.crew.snapshot_requests.clone();
         let node =
             ProxyBypass::new(self.database.clone(), self.crew.gateway, requests, router::Config::default());

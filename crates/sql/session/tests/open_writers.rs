@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::{Either, join, join3, select};
-use protocol::{ClusterVersion, NodeId, NodeSpec, Role, Time};
+use protocol::{ClusterVersion, NodeId, NodeSpec, Role, Time, Topology};
 use simulator::{Cluster, Disturbance, Effect};
 
 use crate::support::{Connection, Transcript, World};
@@ -130,9 +130,10 @@ fn a_concurrent_build_misses_no_commit_whose_session_is_gone() {
     assert_eq!(world.ask(&mut builder, search), "1");
 }
 
-#[test]
-fn a_gateway_that_has_left_the_cluster_commits_nothing() {
-    const GATEWAY: NodeId = NodeId(9000);
+const GATEWAY: NodeId = NodeId(9000);
+
+/// All connections are to `GATEWAY`. One's entry is on its way during the `change`, and fails. Returns another whose insert is open.
+fn beside_change_of_gateway(change: impl FnOnce(&mut Topology)) -> (World, Connection) {
     let mut world = World::on(Cluster::start_adjusted(|settings| {
         settings.gateway.least_deadline = Duration::from_secs(1);
         settings.gateway.subscriber.host = Some(GATEWAY);
@@ -141,15 +142,36 @@ fn a_gateway_that_has_left_the_cluster_commits_nothing() {
         let spec = topology.nodes.values().next().unwrap().clone();
         topology.nodes.insert(GATEWAY, NodeSpec { role: Role::Gateway, ..spec });
     });
-    let (mut poller, mut idle, mut committing) = (world.set_up(SHOP), world.connect(), world.connect());
+    let (mut idle, mut committing) = (world.set_up(SHOP), world.connect());
     for writer in [&mut idle, &mut committing] {
         world.ask(writer, "BEGIN; INSERT INTO outbox DEFAULT VALUES");
     }
     let until = hold_entries(&mut world, &committing, 200);
     let mut commit = Box::pin(committing.ask("COMMIT"));
-    world.cluster.block_on(select(&mut commit, Box::pin(poller.wait(20))));
-    world.cluster.rearrange(|topology| drop(topology.nodes.remove(&GATEWAY)));
+    world.cluster.block_on(select(&mut commit, Box::pin(idle.wait(20))));
+    world.cluster.rearrange(change);
     assert!(world.cluster.clock().now() < until, "its entry has arrived before the change");
-    assert_eq!([world.cluster.block_on(commit), world.ask(&mut idle, "COMMIT")], ["ERROR 40001"; 2]);
-    assert_eq!(world.ask(&mut poller, "SELECT count(*) FROM outbox"), "0");
+    assert_eq!(world.cluster.block_on(commit), "ERROR 40001");
+    assert_eq!(
+        world.cluster.block_on(idle.database.gateways_that_may_commit()).map(|it| it.contains(&GATEWAY)),
+        Ok(false)
+    );
+    (world, idle)
+}
+
+#[test]
+fn a_gateway_that_has_left_the_cluster_commits_nothing() {
+    let (mut world, mut idle) = beside_change_of_gateway(|topology| drop(topology.nodes.remove(&GATEWAY)));
+    assert_eq!(world.ask(&mut idle, "COMMIT"), "ERROR 40001");
+    assert_eq!(world.ask(&mut idle, "SELECT count(*) FROM outbox"), "0");
+}
+
+#[test]
+fn a_gateway_that_was_absent_commits_only_what_begins_after_its_return() {
+    let (mut world, mut idle) =
+        beside_change_of_gateway(|topology| _ = topology.absent_gateways.insert(GATEWAY));
+    world.cluster.block_on(select(Box::pin(idle.database.clone().stay_present()), Box::pin(idle.wait(500))));
+    assert_eq!(world.ask(&mut idle, "COMMIT"), "ERROR 40001");
+    assert_eq!(world.ask(&mut idle, "INSERT INTO outbox DEFAULT VALUES"), "INSERT 0 1");
+    assert_eq!(world.ask(&mut idle, "SELECT count(*) FROM outbox"), "1");
 }

@@ -140,6 +140,8 @@ impl World {
             removals: Default::default(),
             tier_edges: Default::default(),
             starved_stores: Default::default(),
+            absent_gateways: Default::default(),
+            returns: Default::default(),
             unsealed: Default::default(),
             cold_starts: Default::default(),
             distance: Default::default(),

@@ -3,21 +3,36 @@
 //! An attempt outlives its transaction if the client is told that the outcome is unknown, and outlives its gateway if that
 //! dies. But for as long as it can commit, it has intents at a checker of the present generation. No clock is involved.
 //!
-//! Invariant: a gateway that has left the cluster commits nothing more for its clients. The topology that drops it begins a
-//! generation, which voids its earlier attempts, and under that topology it makes no more.
+//! Invariant: no transaction commits that was open while its gateway was out of the topology, or [absent](Topology::absent_gateways).
+//! The topology that says so begins a generation, which voids the earlier attempts, and under a later one the gateway makes none.
 
 use crate::stream::Stream;
 use crate::{Database, Error, Result, Transaction};
 use futures_util::future::try_join_all;
 use protocol::message::check::{Question, Reply};
-use protocol::{AttemptId, ClusterVersion, Generation, NodeId, Role, Topology, TransactionId};
+use protocol::{
+    AttemptId, ClusterVersion, Generation, Key, Node, NodeId, Role, Topology, TransactionId, timing,
+};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 impl Database {
     /// No transaction that has begun by now can commit at any other gateway.
     pub async fn gateways_that_may_commit(&self) -> Result<Vec<NodeId>> {
-        Ok(self.current_topology().await?.nodes_in(Role::Gateway).collect())
+        let topology = self.current_topology().await?;
+        Ok(topology.nodes_in(Role::Gateway).filter(|gateway| topology.is_present_gateway(*gateway)).collect())
+    }
+
+    /// Takes its gateway off the list of the absent, whenever it is found there. Never returns.
+    pub async fn stay_present(self) {
+        while let Some(gateway) = self.config().subscriber.host {
+            if self.topology().absent_gateways.contains(&gateway) {
+                // A failure is met by the next try.
+                _ = self.change_topology(|topology| _ = topology.absent_gateways.remove(&gateway)).await;
+            }
+            self.sleep(timing::REVIEW_INTERVAL).await;
+        }
+        std::future::pending().await
     }
 
     /// A topology that was current at some time after this call.
@@ -69,11 +84,18 @@ impl Database {
 impl Transaction {
     /// Due before each attempt, which is made under `topology`. The gateway's own work, such as giving back its passes, may go on.
     pub(super) fn require_membership(&self, topology: &Topology) -> Result<()> {
-        let has_left =
-            self.database.config().subscriber.host.is_some_and(|it| !topology.nodes.contains_key(&it));
-        if has_left && !self.is_internal() {
-            return Err(Error::Unavailable("the gateway, which has left the cluster"));
+        let Some(gateway) = self.database.config().subscriber.host.filter(|_| !self.is_internal()) else {
+            return Ok(());
+        };
+        let has_been_absent = topology.absent_gateways.contains(&gateway)
+            || topology.returns.get(&gateway).is_some_and(|epoch| self.id().began < *epoch);
+        if !topology.nodes.contains_key(&gateway) {
+            Err(Error::Unavailable("the gateway, which has left the cluster"))
+        } else if has_been_absent {
+            // Another try may well succeed.
+            Err(Error::Conflict(Key::default()))
+        } else {
+            Ok(())
         }
-        Ok(())
     }
 }
