@@ -382,11 +382,11 @@ fn in_group_at<const N: usize, T>(
     let mut connections = [(); N].map(|()| gateway.neighbour());
     let cancellers = connections.each_ref().map(|it| it.session.canceller());
     let members = join_all(connections.iter_mut().enumerate().map(async |(place, connection)| {
-        connection.wait(10 * place as u64).await;
+        connection.wait(40 * place as u64).await;
         member(place, connection).await
     }));
     let release = async {
-        holder.wait(10 * N as u64 + 20).await;
+        holder.wait(40 * N as u64 + 20).await;
         holder.run(ending).await.unwrap();
         meanwhile(&mut holder, &cancellers).await
     };
@@ -445,13 +445,13 @@ fn only_a_first_statement_follows() {
 
 #[test]
 fn a_member_that_is_cancelled_is_answered_at_once_and_with_its_locks_free() {
-    for millis in [60, 64] {
+    for millis in [100, 115] {
         let mut world = world(1);
         let gateway = world.set_up(&dawdling(40));
         // The follower is then in the middle of a long wait when the cancel comes.
         let (from, to) =
             (world.cluster.topology().nodes_in(Role::Storage).collect(), vec![world.gateway_of(&gateway)]);
-        let effect = Effect::Slow { by: Duration::from_millis(8) };
+        let effect = Effect::Slow { by: Duration::from_millis(30) };
         world.cluster.world.network.disturb(Disturbance { from, to, effect, until: Time::NEVER });
         let (rival, clock) = (Cell::new(Some(world.set_up("SELECT FROM wallets"))), world.cluster.clock());
         let cancelled_at = Cell::new(Time::ZERO);
@@ -528,13 +528,15 @@ fn a_followers_number_is_drawn_only_once_its_table_has_a_writer() {
     ];
     let member =
         async |place: usize, it: &mut Connection| it.run(&texts[place]).await.unwrap().pop().unwrap();
+    let (gateway, before) = (world.connect(), Cell::new(0));
     let poll = async |other: &mut Connection, _: &[_]| {
-        other.wait(8).await;
+        before.set(grouped(std::slice::from_ref(&gateway)));
+        while other.ask("SELECT last_value FROM entries_id_seq").await == "20" {}
         let writers = "SELECT count(*) FROM pg_locks WHERE relation = 'outbox'::regclass";
         (other.ask(send).await, other.ask(writers).await)
     };
-    let gateway = world.connect();
     let ([_, later], (seen, writers)) = in_group_at(&gateway, &mut world, "COMMIT", member, poll);
-    assert_eq!(writers, "0");
+    assert_eq!((&*seen, &*writers), ("23", "0"), "the leader was to take 21 and 22, and to be running still");
+    assert_eq!(grouped(&[gateway]), before.get() + 1, "they were not in a group");
     assert!(later.parse::<u32>().unwrap() > seen.parse().unwrap(), "{later} has filled a gap before {seen}");
 }

@@ -163,7 +163,7 @@ fn only_a_short_read_has_one_limit_for_all_of_its_lookups() {
 #[test]
 fn a_transaction_that_is_cancelled_between_two_tries_is_not_told_to_retry() {
     const STEPS: [&str; 2] =
-        ["SELECT n, pg_sleep(0.004) IS NULL FROM t WHERE a = 2", "UPDATE t SET n = -n WHERE a = 1"];
+        ["SELECT n * 0, pg_sleep(0.004) IS NULL FROM t WHERE a = 2", "UPDATE t SET n = -n WHERE a = 1"];
     let mut world = World::new();
     let (mut own, mut rival, clock) = (world.set_up(TABLE), world.connect(), world.cluster.clock());
     // It loses its first tries, and pauses for up to a millisecond after the second. So some of these times fall in that pause.
