@@ -1366,7 +1366,7 @@ CREATE TABLE seats (id int PRIMARY KEY, buyer text); INSERT INTO seats VALUES (1
 --> CREATE TABLE
 --> INSERT 0 1
 WITH sold AS (UPDATE seats SET buyer = 'Bob' WHERE id = 1 AND buyer IS NULL RETURNING id) SELECT pg_sleep(count(*) + 2) IS NULL AS slept FROM sold;
---> waits
+--> waits 200 ms
 [b] SELECT id FROM seats WHERE id = 1 FOR UPDATE SKIP LOCKED;
 --> id:int4
 --> 1
@@ -1379,13 +1379,13 @@ WITH sold AS (UPDATE seats SET buyer = 'Bob' WHERE id = 1 AND buyer IS NULL RETU
 -- This one comes to want the row, which another has taken meanwhile.
 BEGIN;
 --> BEGIN
-UPDATE seats SET buyer = 'Cy' WHERE id = 1 AND pg_sleep(id) IS NOT NULL;
---> waits
+UPDATE seats SET buyer = 'Cy' WHERE id = 1 AND pg_sleep(id + 1) IS NOT NULL;
+--> waits 200 ms
 [b] BEGIN; SELECT id FROM seats WHERE id = 1 FOR UPDATE NOWAIT;
 --> BEGIN
 --> id:int4
 --> 1
-[b] SELECT pg_sleep(1.5) IS NULL AS slept;
+[b] SELECT pg_sleep(2.5) IS NULL AS slept;
 --> slept:bool
 --> f
 ...
