@@ -146,6 +146,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A damaged note condemned a sound manifest](a-damaged-note-condemned-a-sound-manifest.md)
 - [A damaged note of a backup's reach blocked every restore](a-damaged-reach-blocked-every-restore.md)
 - [A database in use was dropped](a-database-in-use-was-dropped.md)
+- [A dead gateway blocked pollers and `DROP DATABASE` for good](a-dead-gateway-blocked-pollers-for-good.md)
 - [A dead name server failed every new connection](a-dead-name-server-failed-every-dial.md)
 - [A dead replica waited for an heir that lagged](a-dead-replica-waited-for-a-lagging-heir.md)
 - [A deadlock of 65 transactions was never found](a-long-deadlock-was-never-found.md)
@@ -507,6 +508,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A routine's plain SET lost to its caller's SET LOCAL](a-plain-set-lost-to-a-local-one.md)
 - [A routine's query made more rows than PostgreSQL's, or fewer](a-routines-query-made-the-wrong-rows.md)
 - [A row lock passed its partition's lock](a-row-lock-passed-its-partitions-lock.md)
+- [A row that an `UPDATE` had only looked at stayed locked](a-row-that-was-only-looked-at-stayed-locked.md)
 - [A row that left its partitioned table ended a session](a-row-that-left-its-partitioned-table-ended-a-session.md)
 - [A row that was given back, and then offered to a pick, stayed locked](a-row-that-was-offered-to-a-pick-stayed-locked.md)
 - [A row that was inserted again counted as found](a-row-inserted-again-counts-as-found.md)
@@ -952,6 +954,8 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [One tenant's call locked a row of another tenant](one-tenants-call-locked-anothers-row.md)
 - [One value aborted a gateway, and stopped replication for good](a-vector-with-a-null.md)
 - [Only 64 transactions of a thread kept their snapshots](only-64-transactions-kept-their-snapshots.md)
+- [Open: a locking cursor misses a row whose key left its condition and came back](a-locking-cursor-misses-a-row-that-came-back.md)
+- [Open: statistics views show NULL for what is not kept](statistics-views-show-null-for-what-is-not-kept.md)
 - [Opening a store deleted the files that its manifest did not list](opening-a-store-deleted-unlisted-files.md)
 - [Operands were counted as levels of nesting](operands-were-counted-as-levels.md)
 - [Options overrode a startup parameter](options-overrode-a-startup-parameter.md)
