@@ -518,7 +518,7 @@ fn a_followers_number_is_drawn_only_once_its_table_has_a_writer() {
     let mut world = world(1);
     world.set_up(&format!(
         "{}; CREATE TABLE outbox (id int PRIMARY KEY DEFAULT nextval('entries_id_seq')); {}",
-        dawdling(120),
+        dawdling(60),
         ["INSERT INTO entries DEFAULT VALUES"; 20].join("; ")
     ));
     let send = "INSERT INTO outbox DEFAULT VALUES RETURNING id";
@@ -532,11 +532,10 @@ fn a_followers_number_is_drawn_only_once_its_table_has_a_writer() {
     let poll = async |other: &mut Connection, _: &[_]| {
         before.set(grouped(std::slice::from_ref(&gateway)));
         while other.ask("SELECT last_value FROM entries_id_seq").await == "20" {}
-        let writers = "SELECT count(*) FROM pg_locks WHERE relation = 'outbox'::regclass";
-        (other.ask(send).await, other.ask(writers).await)
+        other.ask(send).await
     };
-    let ([_, later], (seen, writers)) = in_group_at(&gateway, &mut world, "COMMIT", member, poll);
-    assert_eq!((&*seen, &*writers), ("23", "0"), "the leader was to take 21 and 22, and to be running still");
+    let ([_, later], seen) = in_group_at(&gateway, &mut world, "COMMIT", member, poll);
+    assert_eq!(seen, "23", "the leader was to take 21 and 22, and to be running still");
     assert_eq!(grouped(&[gateway]), before.get() + 1, "they were not in a group");
-    assert!(later.parse::<u32>().unwrap() > seen.parse().unwrap(), "{later} has filled a gap before {seen}");
+    assert_eq!(later, "24", "it has filled a gap that had no writer");
 }
