@@ -8,8 +8,10 @@ use crate::flusher::Flusher;
 use crate::load;
 use crate::log_copier::LogCopier;
 use crate::long_rows::{Fetched, LongRows};
+use crate::pace::Pace;
+use crate::pressure::Pressure;
 use crate::quarantine::{Quarantine, Step};
-use crate::reader::{Asker, Reader, Subject};
+use crate::reader::{Asker, Reader, Subject, Terms};
 use crate::relay::Relay;
 use crate::row_log::Trimmer;
 use crate::store::{Owner, PendingEpoch, Progress, Store};
@@ -18,7 +20,7 @@ use protocol::message::admin::Admin;
 use protocol::message::cut::{FromSequencer, ToSequencer};
 use protocol::message::load::{GetLoad, KeptRange, Load, Tables};
 use protocol::message::probe::{Finding, Probe, ProbeReply, Question, Room};
-use protocol::message::read::{Answer, Lookup, Read, ReadReply, Relayed};
+use protocol::message::read::{Answer, Lookup, Read, ReadReply, Relayed, TimedRead};
 use protocol::message::stream::{FromRouter, RangeReport, ToRouter};
 use protocol::{
     Changes, Context, Epoch, Fatal, Key, KeyRange, KeySet, Message, Meter, Node, NodeId, Report, TableId,
@@ -32,6 +34,8 @@ use subscriber::{Event, Subscriber, SubscriptionId};
 
 /// An epoch that is just large takes this many turns.
 const TURNS_OF_A_LARGE_EPOCH: usize = 16;
+/// After a turn that was full of reads, the stream gets this many times its usual bytes on top. So reads cannot starve it.
+const STREAMS_SHARE: usize = 16;
 /// About ten changes. With a turn for each, a node would fall behind a stream of large epochs.
 const LEAST_BYTES_OF_A_TURN: usize = 200;
 /// How often the engine is asked whether it is congested, while it is. Otherwise it is asked after each flush, and now
@@ -93,6 +97,8 @@ pub struct Storage<E: Engine> {
     attaching_since: Option<Time>,
     store: Store<E>,
     reader: Reader,
+    pressure: Pressure,
+    pace: Pace,
     relay: Relay,
     copier: Copier<E>,
     log_copier: LogCopier,
@@ -142,6 +148,8 @@ impl<E: Engine> Storage<E> {
             next_row_log_trim: Time::ZERO,
             trimmer: Trimmer::default(),
             reader: Reader::new(config.clone()),
+            pressure: Pressure::default(),
+            pace: Pace::default(),
             relay: Relay::default(),
             copier: Copier::new(config.clone()),
             log_copier: LogCopier::new(&config),
@@ -181,17 +189,42 @@ impl<E: Engine> Storage<E> {
                 (is_congested, context.now + if is_congested { CONGESTION_POLL } else { usual });
         }
         let arrivals = self.arrivals.tick(self.flusher.durable.epoch, &mut self.store.engine, context);
-        let writes = self.follow_stream(context)?.min(self.copy(context)?).min(arrivals);
+        let stream = self.follow_stream(context)?;
+        let writes = stream.min(self.copy(context)?).min(arrivals);
         self.look_further_ahead()?;
-        let reads = self.reader.tick(&self.store, context)?.min(self.relay.tick(context));
-        self.store.learn_from_reads()?;
+        let reads = self.serve_reads(stream <= context.now, context)?.min(self.relay.tick(context));
+        self.pace.review(self.subscriber.topology(), context);
+        self.store.learn_from_reads(&self.pace, context)?;
         self.store.index.evict();
         let has_more_to_sweep = self.store.index.sweep(self.config.swept_blocks_per_turn);
+        let warming = if has_more_to_sweep { context.now } else { self.store.warm_up(&self.pace, context) };
         let flush = self.flush(context)?;
         self.tend_disk(context);
         self.take_stock(context.now);
-        let wake = writes.min(reads).min(flush).min(self.tend_quarantine(context)?);
-        Ok(if has_more_to_sweep { context.now } else { wake })
+        Ok(writes.min(reads).min(flush).min(warming).min(self.tend_quarantine(context)?))
+    }
+
+    fn serve_reads(&mut self, has_more_to_apply: bool, context: &mut Context) -> Result<Time> {
+        let (reader, version) = (&mut self.reader, self.subscriber.topology().cluster_version);
+        // Fewer readers would not shorten the wait for one large epoch, and most of them pass it.
+        let is_swamped = has_more_to_apply && self.store.ahead.is_none() && !self.store.is_amid_epoch();
+        let for_stream = if is_swamped { reader.wait_for_stream(context.now) } else { Duration::ZERO };
+        self.pressure.observe(
+            reader.wait_for_threads(context.now).max(for_stream),
+            reader.newcomers(),
+            context,
+        );
+        // Otherwise it may be the stream that makes turns long.
+        if !has_more_to_apply {
+            reader.fit_quota(context.last_turn);
+        }
+        reader.cluster_version = version;
+        let wake = reader.tick(&self.store, context)?;
+        self.pressure.tell(version, context);
+        if self.pressure.congestion.is_standing() {
+            self.pace.note_congestion();
+        }
+        Ok(wake)
     }
 
     fn copy(&mut self, context: &mut Context) -> Result<Time> {
@@ -202,6 +235,7 @@ impl<E: Engine> Storage<E> {
             return Ok(Time::NEVER);
         }
         let commits = self.store.commits();
+        self.copier.rest = self.pace.rest_of_copies(context.now);
         // The disk may be too small for two stores. Then the copy waits until the one that was set aside can go.
         let copy = match self.store.engine.has_set_aside() && self.room_bytes() == Some(0) {
             true => Time::NEVER,
@@ -341,7 +375,9 @@ impl<E: Engine> Storage<E> {
 
     /// Returns when it wants to go on.
     fn follow_stream(&mut self, context: &mut Context) -> Result<Time> {
-        let Config { apply_bytes_per_turn: mut budget, large_epoch_bytes, retention, .. } = self.config;
+        let Config { apply_bytes_per_turn, large_epoch_bytes, retention, .. } = self.config;
+        let mut budget =
+            apply_bytes_per_turn + self.reader.in_proportion(STREAMS_SHARE * apply_bytes_per_turn);
         let slice_bytes = LEAST_BYTES_OF_A_TURN.max(large_epoch_bytes / TURNS_OF_A_LARGE_EPOCH);
         while budget > 0 {
             if let Some(epoch) = self.skip_if_before.take_if(|_| !self.store.is_amid_epoch()) {
@@ -402,7 +438,7 @@ impl<E: Engine> Storage<E> {
         self.flusher.needed_commits = self.flusher.needed_commits.max(attaching.commits);
         let is_patient = self.attaching_since.is_some_and(|since| now - since < MOST_WAIT_FOR_COMPACTION)
             && self.newest_known < pending.epoch.after(MOST_LAG_FOR_COMPACTION)
-            && !self.reader.has_awaited_stream_for(MOST_LAG_BESIDE_CLIENTS, now);
+            && self.reader.wait_for_stream(now) <= MOST_LAG_BESIDE_CLIENTS;
         let is_yet_to_ingest = attaching.commits > 0 && !self.store.index.is_ingesting();
         // Once it is a second behind, the sequencer would hold back their writes.
         let has_clients = |pending: &Pending| {
@@ -761,17 +797,19 @@ impl<E: Engine> Storage<E> {
         node: NodeId,
         relay: Option<NodeId>,
         Read { id, era, timeline, snapshot, lookup }: Read,
+        (terms, is_repeat): (Terms, bool),
         context: &mut Context,
     ) {
-        let asker = Asker { node, id, era, snapshot, relay };
+        let asker = Asker { node, id, era, snapshot, relay, terms };
         // The asker means other commits by that epoch than we do.
         if self.subscriber.seen().contradicts(timeline, snapshot) {
             return asker.answer(Answer::Elsewhere, context);
         }
         // A peer replica's copy is load that will pass by itself.
-        if node.is_visitor() {
+        if node.is_visitor() && !is_repeat {
             self.meter.count(|| load::span(&lookup), &mut context.random);
             self.log_copier.has_readers = true;
+            self.pace.note_client(context.now);
         }
         self.newest_known = self.newest_known.max(snapshot);
         self.reader.receive(asker, Subject::Read(lookup));
@@ -790,7 +828,11 @@ impl<E: Engine> Node for Storage<E> {
             Message::Probe(probe) if self.subscriber.seen().contradicts(probe.timeline, probe.snapshot) => {
                 context.send(from, ProbeReply { id: probe.id, finding: None })
             }
-            Message::Read(read) => self.receive_read(from, None, read, context),
+            Message::Read(read) => self.receive_read(from, None, read, Default::default(), context),
+            Message::TimedRead(TimedRead { read, millis_left, holds_locks, is_repeat }) => {
+                let until = Some(context.now + Duration::from_millis(millis_left.into()));
+                self.receive_read(from, None, read, (Terms { until, holds_locks }, is_repeat), context)
+            }
             Message::Relayed(Relayed::Pass { to, read })
                 if from.is_visitor() && self.subscriber.topology().is_cold(to) =>
             {
@@ -799,7 +841,7 @@ impl<E: Engine> Node for Storage<E> {
             Message::Relayed(Relayed::Passed { from: asker, read })
                 if matches!(read.lookup, Lookup::Key(_)) =>
             {
-                self.receive_read(asker, Some(from), *read, context)
+                self.receive_read(asker, Some(from), *read, Default::default(), context)
             }
             Message::Relayed(Relayed::Return { to, reply }) if to.is_visitor() => {
                 context.send(to, Relayed::Returned { from, reply })
@@ -819,7 +861,9 @@ impl<E: Engine> Node for Storage<E> {
                 context.send(from, Admin::UnsavedSnapshots(unsaved as u64))
             }
             Message::GetLoad(question) => {
-                let load = self.load(question, context);
+                let (load, version) =
+                    (self.load(question, context), self.subscriber.topology().cluster_version);
+                self.pressure.tell_placement(from, version, context);
                 context.send(from, load)
             }
             Message::Tables(Tables::Measure(keys)) if self.subscription.is_some() => {
@@ -854,12 +898,23 @@ impl<E: Engine> Node for Storage<E> {
                     .send(from, ProbeReply { id, finding: Some(Finding::Room(self.room_after(snapshot))) });
             }
             Message::Probe(probe) => {
-                let asker =
-                    Asker { node: from, id: probe.id, era: probe.era, snapshot: probe.snapshot, relay: None };
+                let asker = Asker {
+                    node: from,
+                    id: probe.id,
+                    era: probe.era,
+                    snapshot: probe.snapshot,
+                    relay: None,
+                    terms: Terms::default(),
+                };
                 self.reader.receive(asker, Subject::Probe(probe.question));
             }
             Message::ReadReply(ReadReply { id, answer: Answer::Page(page) }) => {
                 self.copier.receive(id, Some(Delivery::Rows(page)), context.now);
+            }
+            Message::Congested(_) => {
+                // The peer's clients count, even if we have none yet.
+                self.pace.note_client(context.now);
+                self.pace.note_congestion();
             }
             Message::ReadReply(refusal) => self.copier.receive(refusal.id, None, context.now),
             Message::ProbeReply(reply) => {
@@ -923,6 +978,8 @@ impl<E: Engine> Node for Storage<E> {
             ("storage_reads_waited_total", counters.waited),
             ("storage_read_wait_microseconds_total", counters.wait_micros),
             ("storage_reads_sent_elsewhere_total", counters.elsewhere),
+            ("storage_reads_shed_total", counters.shed),
+            ("storage_congested_microseconds_total", self.pressure.congestion.total.as_micros() as u64),
             ("storage_reads_relayed_total", self.relay.lookups),
             ("storage_reads_ahead_total", counters.ahead),
             ("storage_reads_too_old_total", counters.too_old),
