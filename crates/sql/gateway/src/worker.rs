@@ -186,7 +186,7 @@ impl Crew {
 
     /// Whether every worker can serve.
     pub fn is_ready(&self) -> bool {
-        self.statuses().all(|status| status.report.ready)
+        self.statuses().all(|it| it.report.ready && !it.topology.absent_gateways.contains(&self.gateway))
     }
 
     /// Closes up to `count` idle sessions that came through `balancer`, whose next check will show what is left.
@@ -311,6 +311,7 @@ impl Worker {
         runtime::spawn("look at sessions", self.clone().every(watch::LOOK_EVERY, Worker::look_at_sessions));
         runtime::spawn("search for holders", self.clone().find_holders());
         runtime::spawn("tidying", self.engine.clone().tidy());
+        runtime::spawn("presence", self.database.clone().stay_present());
         let requests = self.crew.snapshot_requests.clone();
         let node =
             ProxyBypass::new(self.database.clone(), self.crew.gateway, requests, router::Config::default());
