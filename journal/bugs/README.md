@@ -149,6 +149,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A damaged note condemned a sound manifest](a-damaged-note-condemned-a-sound-manifest.md)
 - [A damaged note of a backup's reach blocked every restore](a-damaged-reach-blocked-every-restore.md)
 - [A database in use was dropped](a-database-in-use-was-dropped.md)
+- [A dead gateway blocked pollers and `DROP DATABASE` for good](a-dead-gateway-blocked-pollers-for-good.md)
 - [A dead name server failed every new connection](a-dead-name-server-failed-every-dial.md)
 - [A dead replica waited for an heir that lagged](a-dead-replica-waited-for-a-lagging-heir.md)
 - [A deadlock of 65 transactions was never found](a-long-deadlock-was-never-found.md)
@@ -306,6 +307,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A lock stayed taken after an undone demotion](a-lock-stayed-taken-after-an-undone-demotion.md)
 - [A lock that timed out waited for its cleanup](a-lock-that-timed-out-waited-for-its-cleanup.md)
 - [A lock was handed over across a missed generation](a-lock-was-handed-over-across-a-missed-generation.md)
+- [A lock's holder left no mark in a database with PostgreSQL's READ COMMITTED](a-holder-at-read-committed-left-no-mark.md)
 - [A locking cursor lost a row whose key had changed](a-locking-cursor-lost-a-moved-row.md)
 - [A locking cursor moved the snapshot under another cursor](a-locking-cursor-moved-anothers-snapshot.md)
 - [A locking cursor returned a row with an outdated stamp](a-cursor-missed-a-new-stamp.md)
@@ -523,6 +525,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A routine's plain SET lost to its caller's SET LOCAL](a-plain-set-lost-to-a-local-one.md)
 - [A routine's query made more rows than PostgreSQL's, or fewer](a-routines-query-made-the-wrong-rows.md)
 - [A row lock passed its partition's lock](a-row-lock-passed-its-partitions-lock.md)
+- [A row that an `UPDATE` had only looked at stayed locked](a-row-that-was-only-looked-at-stayed-locked.md)
 - [A row that left its partitioned table ended a session](a-row-that-left-its-partitioned-table-ended-a-session.md)
 - [A row that was given back, and then offered to a pick, stayed locked](a-row-that-was-offered-to-a-pick-stayed-locked.md)
 - [A row that was inserted again counted as found](a-row-inserted-again-counts-as-found.md)
@@ -606,6 +609,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A statement that had committed was reported as failed](an-error-after-the-commit.md)
 - [A statement that had waited read an index at a snapshot from before its filling](a-statement-read-an-index-at-a-snapshot-before-its-filling.md)
 - [A statement that had waited saw its rival's other rows](a-waiting-statement-saw-its-rivals-other-rows.md)
+- [A statement that had waited took other rows than PostgreSQL's](a-statement-that-could-not-recheck-took-new-rows.md)
 - [A statement that had waited took rows that came later](a-second-run-finds-other-rows.md)
 - [A statement that was run again whole took new rows](a-second-run-met-new-rows.md)
 - [A statement took memory before its first checkpoint](a-statement-took-memory-before-its-first-checkpoint.md)
@@ -975,6 +979,8 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [One tenant's call locked a row of another tenant](one-tenants-call-locked-anothers-row.md)
 - [One value aborted a gateway, and stopped replication for good](a-vector-with-a-null.md)
 - [Only 64 transactions of a thread kept their snapshots](only-64-transactions-kept-their-snapshots.md)
+- [Open: a locking cursor misses a row whose key left its condition and came back](a-locking-cursor-misses-a-row-that-came-back.md)
+- [Open: statistics views show NULL for what is not kept](statistics-views-show-null-for-what-is-not-kept.md)
 - [Opening a store deleted the files that its manifest did not list](opening-a-store-deleted-unlisted-files.md)
 - [Operands were counted as levels of nesting](operands-were-counted-as-levels.md)
 - [Options overrode a startup parameter](options-overrode-a-startup-parameter.md)
