@@ -377,7 +377,7 @@ impl Transaction {
     /// a key whose change it has forgotten, so this fails with [`Error::Rerun`], at a fresh snapshot, unless it remembers.
     pub async fn catch_up_if_forgotten(&self, keys: &[Key], present: Epoch) -> Result<()> {
         if self.is_grant_in_doubt(keys, present).await? {
-            return Err(self.catch_up_with_forgotten().await);
+            return Err(self.catch_up_with_present().await);
         }
         Ok(())
     }
@@ -389,7 +389,7 @@ impl Transaction {
             // Staged rows reach storage after the snapshot, and nobody else can change them.
             let keys = Vec::from_iter(keys.iter().filter(|key| !self.state().staged.contains(key)).cloned());
             if self.is_grant_in_doubt(&keys, present).await? && self.differ_in_storage(&keys).await? {
-                return Err(self.catch_up_with_forgotten().await);
+                return Err(self.catch_up_with_present().await);
             }
         }
         Ok(())
@@ -420,7 +420,8 @@ impl Transaction {
         Ok(false)
     }
 
-    async fn catch_up_with_forgotten(&self) -> Error {
+    /// Returns [`Error::Rerun`], having moved to a fresh snapshot.
+    pub async fn catch_up_with_present(&self) -> Error {
         let catch_ups = self.state().statements.catch_ups;
         self.state().statements.catch_ups = catch_ups.max(1);
         self.catch_up_with_sharers().await

@@ -28,6 +28,8 @@ pub(crate) struct Found<R> {
     snapshots: Option<(Epoch, Epoch)>,
     /// A rival may have changed some between the two.
     pub(super) may_differ: bool,
+    /// They are a cursor's, so the snapshot may be from before this statement began.
+    may_be_stale: bool,
     /// One no longer meets its conditions.
     pub has_left_out: bool,
     /// Where a recheck cannot decide, its caller will [take the keys](Self::undecided) and look for the rows' matches again.
@@ -51,6 +53,7 @@ impl<R> Found<R> {
             places,
             snapshots: found_at.zip(found_at),
             may_differ: false,
+            may_be_stale: false,
             has_left_out: false,
             may_look_again: false,
         }
@@ -59,7 +62,7 @@ impl<R> Found<R> {
     /// For rows whose keys are those at a `snapshot` that may be later than the one at which they were found.
     pub(super) fn followed_to(mut self, snapshot: Epoch) -> Found<R> {
         self.snapshots = self.snapshots.map(|(found_at, _)| (found_at, snapshot));
-        Found { may_differ: self.snapshots.is_some_and(|it| it.0 != snapshot), ..self }
+        Found { may_differ: self.snapshots.is_some_and(|it| it.0 != snapshot), may_be_stale: true, ..self }
     }
 
     /// The keys of the rows that have been locked and not handed on.
@@ -110,7 +113,14 @@ impl Execution<'_> {
             if found.may_differ && target.is_rechecked_first {
                 let first = Vec::from_iter(0..found.keys.len().min(wanted));
                 fates = Box::pin(self.recheck_all(target, found, &first, &row_at)).await?;
-                if fates.iter().any(|fate| matches!(fate, Some(Fate::LeftOut))) {
+                let leaves_out = fates.iter().any(|fate| matches!(fate, Some(Fate::LeftOut)));
+                if leaves_out && std::mem::take(&mut found.may_be_stale) {
+                    // No lock will tell of a later change of a row that is left out here.
+                    let catching_up =
+                        async { Err::<(), _>(self.transaction.catch_up_with_present().await.into()) };
+                    Box::pin(self.lock_or_wait(found.snapshots.map(|it| it.0), catching_up)).await?;
+                    continue;
+                } else if leaves_out {
                     let mut fates = fates.into_iter();
                     found.retain(|_| !matches!(fates.next(), Some(Some(Fate::LeftOut))));
                     found.has_left_out = true;

@@ -164,16 +164,27 @@ impl Execution<'_> {
     /// A move is written as a deletion, which must not set off what an update would not.
     fn require_movable(&self, leaf: &Layout) -> Result<()> {
         let acts = |action| !matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict);
-        let has_action = leaf.is_referenced
-            && self.context.catalog().references_to(leaf.table.oid).any(|(_, key)| {
-                key.parent != leaf.table.oid
-                    && (acts(key.on_delete) || acts(key.on_update))
-                    && self.context.enforces(&leaf.table, key, context::Side::Parent)
-            });
-        parser::refuse([(
-            has_action,
-            "moving a row between partitions to which a foreign key with an action refers",
-        )])
+        if !leaf.is_referenced {
+            return Ok(());
+        }
+        let catalog = self.context.catalog();
+        for (_, key) in catalog.references_to(leaf.table.oid).filter(|(_, key)| key.parent != leaf.table.oid)
+        {
+            let is_on = |table| self.context.enforces(table, key, context::Side::Parent);
+            let refusal = match is_on(&leaf.table) {
+                true => (
+                    acts(key.on_delete) || acts(key.on_update),
+                    "moving a row between partitions to which a foreign key with an action refers",
+                ),
+                // A move answers to the partitioned table's end of the key.
+                false => (
+                    is_on(catalog.table(key.parent)),
+                    "moving a referenced row out of a partition whose triggers are disabled",
+                ),
+            };
+            parser::refuse([refusal])?;
+        }
+        Ok(())
     }
 
     /// `None` if a trigger of its leaf keeps the row.
