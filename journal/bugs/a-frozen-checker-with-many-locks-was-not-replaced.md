@@ -10,12 +10,12 @@ To hand over so many locks takes one long turn, which may come at any time. So t
 
 ## Fix
 
-From cluster version 11 on, grace lasts only until 750 ms after the checker's last sign of life. A checker that has asked for grace sends the sequencer such a sign every 50 ms, and in a long turn [a stand-in](../long-turns.md) does.
+From cluster version 11 on, grace lasts only until 750 ms after the checker's last sign of life. A checker that has asked for over 500 ms sends the sequencer such a sign every 50 ms, and in a long turn [a stand-in](../long-turns.md) does.
 The gap is now 0.74 s.
 
 ## Cost
 
-Twenty messages a second to each replica of the sequencer, from a checker that has asked for grace. One that is starved of processor time for 750 ms now loses its partitions, and with them its locks.
+Twenty messages a second to each replica of the sequencer, from a checker that has asked for so much grace. One that is starved of processor time for 750 ms now loses its partitions, and with them its locks.
 
 ## Tests
 

@@ -19,6 +19,8 @@ use std::time::Duration;
 
 /// Several times what a key costs on an idle machine.
 pub const GRACE_PER_KEY: Duration = Duration::from_micros(10);
+/// So much grace ends no later than the sequencer would miss a sign of life.
+const GRACE_WITHOUT_SIGNS: Duration = timing::FAILURE_TIMEOUT.saturating_mul(2);
 
 #[derive(Default)]
 pub struct Huge {
@@ -82,10 +84,10 @@ impl Huge {
         Some((check, slots))
     }
 
-    /// Its reports go through the routers, which a huge commit holds up too. So while it needs `grace`, it also tells the
+    /// Its reports go through the routers, which a huge commit holds up too. So while it needs much `grace`, it also tells the
     /// sequencer directly that it is alive. Returns when to call again.
     pub fn show_life(&mut self, grace: Duration, topology: &Topology, context: &mut Context) -> Time {
-        if grace.is_zero() || topology.cluster_version < ClusterVersion::V11 {
+        if grace <= GRACE_WITHOUT_SIGNS || topology.cluster_version < ClusterVersion::V11 {
             return Time::NEVER;
         }
         if context.now >= self.next_sign_of_life {
