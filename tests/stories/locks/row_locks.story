@@ -1360,6 +1360,98 @@
 [holder] COMMIT;
 --> COMMIT
 
+=== a_lock_holder_at_repeatable_read_sees_all_that_was_committed_under_the_lock
+-- Fixed (S2): in a database with PostgreSQL's READ COMMITTED, a holder left no mark. PostgreSQL's own REPEATABLE READ misses the ticket.
+CREATE TABLE shows (id int PRIMARY KEY, note text); INSERT INTO shows SELECT generate_series(1, 9);
+    CREATE TABLE carts (id int PRIMARY KEY, show int REFERENCES shows); CREATE TABLE tickets (show int, buyer text, PRIMARY KEY (show, buyer));
+--> ok
+[a] BEGIN; SELECT FROM shows WHERE id = 1 FOR SHARE;
+--> ok
+[a] INSERT INTO tickets VALUES (1, 'first');
+--> INSERT 0 1
+[b] BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM shows WHERE id = 1 FOR UPDATE;
+--> waits
+[a] COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+[b] SELECT count(*) FROM tickets WHERE show = 1;
+--> count:int8
+--> 1
+--[postgres]> count:int8
+--[postgres]> 0
+[b] COMMIT;
+--> COMMIT
+[a] BEGIN; SELECT FROM shows WHERE id = 2 FOR KEY SHARE;
+--> ok
+[a] INSERT INTO tickets VALUES (2, 'first');
+--> INSERT 0 1
+[b] BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM shows WHERE id = 2 FOR UPDATE;
+--> waits
+[a] COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+[b] SELECT count(*) FROM tickets WHERE show = 2;
+--> count:int8
+--> 1
+--[postgres]> count:int8
+--[postgres]> 0
+[b] COMMIT;
+--> COMMIT
+[a] BEGIN; INSERT INTO carts VALUES (3, 3);
+--> ok
+[a] INSERT INTO tickets VALUES (3, 'first');
+--> INSERT 0 1
+[b] BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM shows WHERE id = 3 FOR UPDATE;
+--> waits
+[a] COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+[b] SELECT count(*) FROM tickets WHERE show = 3;
+--> count:int8
+--> 1
+--[postgres]> count:int8
+--[postgres]> 0
+[b] COMMIT;
+--> COMMIT
+[a] BEGIN; INSERT INTO shows VALUES (4) ON CONFLICT (id) DO UPDATE SET note = 'again' WHERE false;
+--> ok
+[a] INSERT INTO tickets VALUES (4, 'first');
+--> INSERT 0 1
+[b] BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM shows WHERE id = 4 FOR UPDATE;
+--> waits
+[a] COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+[b] SELECT count(*) FROM tickets WHERE show = 4;
+--> count:int8
+--> 1
+--[postgres]> count:int8
+--[postgres]> 0
+[b] COMMIT;
+--> COMMIT
+[a] BEGIN; COPY carts FROM STDIN;
+<-- "5\t5\n"
+--> ok
+[a] INSERT INTO tickets VALUES (5, 'first');
+--> INSERT 0 1
+[b] BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM shows WHERE id = 5 FOR UPDATE;
+--> waits
+[a] COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+[b] SELECT count(*) FROM tickets WHERE show = 5;
+--> count:int8
+--> 1
+--[postgres]> count:int8
+--[postgres]> 0
+[b] COMMIT;
+--> COMMIT
+
 === a_rollback_of_thousands_of_locks_and_writes_keeps_all_from_before_its_savepoint
 -- So many are undone in slices. Some were shared before the savepoint, and are shared again afterwards.
 \except tiny: its writes would be staged
@@ -1388,3 +1480,40 @@ COMMIT;
 SELECT buyer, count(*), sum(price) FROM seats WHERE buyer IS NOT NULL OR price <> 10 GROUP BY buyer;
 --> buyer:text | count:int8 | sum:int8
 --> Ann | 100 | 1000
+
+=== a_lock_that_was_requested_beside_a_read_is_nobodys_until_it_is_wanted
+-- Fixed (S2): a row that an UPDATE had only looked at stayed locked for the rest of its statement.
+CREATE TABLE seats (id int PRIMARY KEY, buyer text); INSERT INTO seats VALUES (1, 'Ann');
+--> CREATE TABLE
+--> INSERT 0 1
+WITH sold AS (UPDATE seats SET buyer = 'Bob' WHERE id = 1 AND buyer IS NULL RETURNING id) SELECT pg_sleep(count(*) + 2) IS NULL AS slept FROM sold;
+--> waits 200 ms
+[b] SELECT id FROM seats WHERE id = 1 FOR UPDATE SKIP LOCKED;
+--> id:int4
+--> 1
+[b] SELECT id FROM seats WHERE id = 1 FOR UPDATE NOWAIT;
+--> id:int4
+--> 1
+...
+--> slept:bool
+--> f
+-- This one comes to want the row, which another has taken meanwhile.
+BEGIN;
+--> BEGIN
+UPDATE seats SET buyer = 'Cy' WHERE id = 1 AND pg_sleep(id + 1) IS NOT NULL;
+--> waits 200 ms
+[b] BEGIN; SELECT id FROM seats WHERE id = 1 FOR UPDATE NOWAIT;
+--> BEGIN
+--> id:int4
+--> 1
+[b] SELECT pg_sleep(2.5) IS NULL AS slept;
+--> slept:bool
+--> f
+...
+--> waits
+[b] ROLLBACK;
+--> ROLLBACK
+...
+--> UPDATE 1
+COMMIT;
+--> COMMIT
