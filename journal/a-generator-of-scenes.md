@@ -83,7 +83,9 @@ No older generator was removed: `fuzz-outcomes`, `schema-stress` and the integri
 
 ## On the fixed code
 
-About 2,850 scenes ran on the code with the first fixes of 0.5.1, with all these parts. Two failed, both by the open bug of a lock's holder at REPEATABLE READ, and one was the false alarm above. That is far short of the hour that is wanted.
+About 2,850 scenes ran on the code with the first fixes of 0.5.1, with all these parts. Two failed, both by the open bug of a lock's holder at REPEATABLE READ, and one was the false alarm above. Seed 79 of the short run then ended in that endless wait.
+It passed once an online change no longer waited for writers while holding a grant (fae6b9d3), and so did 731 fresh scenes. A change of timing alone can make a seed pass, so that does not prove the fix, and the wait has no story yet.
+All this is far short of the hour that is wanted.
 
 ## The judge
 
