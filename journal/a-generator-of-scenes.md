@@ -101,6 +101,8 @@ For a recheck under PostgreSQL's READ COMMITTED, the judge tries every mixture o
 
 The reference is our own engine, so it shares our mistakes on the plain path. PostgreSQL as the reference would catch those, and the runner could drive it. That has not been built.
 
+[A patch](patches/tests-of-the-judge-of-scenes.patch) has tests that give the judge histories which were tampered with, and that run a seed twice. They have never been run, so they are not merged.
+
 ## Speed, and wrong guesses
 
 We guessed 0.1 s of processor time for a scene. It was 0.35 s for a scene of about eight transactions, and the profile was flat.
