@@ -101,7 +101,7 @@ For a recheck under PostgreSQL's READ COMMITTED, the judge tries every mixture o
 
 The reference is our own engine, so it shares our mistakes on the plain path. PostgreSQL as the reference would catch those, and the runner could drive it. That has not been built.
 
-[A patch](patches/tests-of-the-judge-of-scenes.patch) has tests that give the judge histories which were tampered with, and that run a seed twice. They have never been run, so they are not merged.
+Its own tests give it histories that were tampered with, and run a seed twice.
 
 ## Speed, and wrong guesses
 

@@ -189,3 +189,6 @@ fn assess(
         },
     )
 }
+
+#[cfg(test)]
+mod tests;
