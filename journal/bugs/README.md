@@ -773,6 +773,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [An import dropped lines of constants](an-import-dropped-lines-of-constants.md)
 - [An import ended at its source's limit on files](an-import-ended-at-its-sources-limit-on-files.md)
 - [An import failed at a row that had outlived its check](an-import-failed-at-a-row-that-had-outlived-its-check.md)
+- [An import fails on an index whose function calls another](an-import-failed-on-an-index-with-a-nested-function.md)
 - [An import filled materialized views wrongly or not at all](an-import-filled-materialized-views-wrongly-or-not-at-all.md)
 - [An import filled views without the source's order of dates](an-import-filled-views-without-the-sources-order-of-dates.md)
 - [An import followed changes by a key that the stream does not have](an-import-took-a-part-of-a-key-for-the-whole.md)
