@@ -6,7 +6,6 @@ Promise: at that level a row that changed is locked, and then tested as it is no
 
 Cause (read, not proven): see journal/bugs/a-locking-cursor-misses-a-row-that-came-back.md.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 import itertools
 import random

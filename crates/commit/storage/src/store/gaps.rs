@@ -166,22 +166,20 @@ impl<E: Engine> Store<E> {
         self.engine.prefetch(named.iter().map(|position| &position.key[..]));
 
         let mut changed = Changed { keys: keys.ranges().to_vec(), rest, ..Changed::default() };
-        let mut bytes = 0;
+        let (mut bytes, mut forgotten) = (0, Vec::new());
         for position in named {
             if bytes >= limit.bytes {
                 changed.rest = Some(position);
                 break;
             }
             if let Some(attached) = Attachment::named_by(&position.key) {
-                match keys.within(Some(attached.keys)).ranges() {
-                    [] => continue,
-                    replaced => return Ok(Some(Finding::Forgotten(replaced.to_vec()))),
-                }
+                forgotten.extend_from_slice(keys.within(Some(attached.keys)).ranges());
+                continue;
             }
             for table in keys.within(KeyRange::emptied_by(&position.key)).ranges() {
                 // A table that has been written since it was emptied is beyond this way of catching up.
                 if !version.rows.first_keys(table, 1)?.is_empty() {
-                    return Ok(Some(Finding::Forgotten(vec![table.clone()])));
+                    forgotten.push(table.clone());
                 }
                 changed.emptied.push(table.clone());
             }
@@ -191,7 +189,8 @@ impl<E: Engine> Store<E> {
                 changed.rows.push((position.key, row));
             }
         }
-        Ok(Some(Finding::Changed(changed)))
+        // A table has keys in every bucket, and each such answer costs the asker a pause.
+        Ok(Some(if forgotten.is_empty() { Finding::Changed(changed) } else { Finding::Forgotten(forgotten) }))
     }
 }
 

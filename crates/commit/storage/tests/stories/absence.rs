@@ -1,9 +1,9 @@
 //! A node that was away for longer than the journals keep their entries.
 
 use crate::world::Write::{Add, Delete, Empty, Put};
-use crate::world::{World, key, row};
+use crate::world::{TABLE, World, key, row};
 use crate::{random_writes, stocked};
-use protocol::Epoch;
+use protocol::{Epoch, Key};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use std::time::Duration;
@@ -88,6 +88,19 @@ fn it_learns_of_a_table_that_was_emptied() {
     miss(&mut world, |world| _ = world.commit([(0, Empty)]));
     assert!(world.verify().agrees());
     assert_eq!(world.metric(0, "storage_copied_pages_total"), 0);
+}
+
+#[test]
+fn it_gives_up_on_a_refilled_table_in_all_buckets_at_once() {
+    let (mut world, _) = stocked();
+    miss(&mut world, |world| {
+        world.commit_keys((0..=u8::MAX).map(|bucket| (Key::to_empty(bucket, TABLE), Empty)));
+        world.commit_keys((0..=u8::MAX).map(|bucket| (Key::new(bucket, TABLE, b"row"), Put(1))));
+    });
+    // Two answers for each bucket, with their pauses, would alone take longer.
+    world.run_millis(10_000);
+    assert!(world.is_ready(0));
+    assert!(world.verify().agrees());
 }
 
 #[test]

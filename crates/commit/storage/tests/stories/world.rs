@@ -18,7 +18,7 @@ use storage::{Config, Storage, Verdict, Verifier};
 const ROUTER: NodeId = NodeId(100);
 const CLIENT: NodeId = NodeId(1 << 63);
 /// Its keys lie between the first two of those that are only numbers.
-const TABLE: TableId = TableId::FIRST_FOR_SQL;
+pub const TABLE: TableId = TableId::FIRST_FOR_SQL;
 const TURN: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy)]
@@ -271,7 +271,7 @@ impl World {
         self.commit_keys(writes.chain([(attachment.key(), Write::Delete)]))
     }
 
-    fn commit_keys(&mut self, writes: impl Iterator<Item = (Key, Write)>) -> Epoch {
+    pub fn commit_keys(&mut self, writes: impl Iterator<Item = (Key, Write)>) -> Epoch {
         let mut writes: Vec<_> = writes.collect();
         writes.sort_by_key(|(key, _)| key.clone());
         let (mut changes, buffer) = (ChangesBuilder::default(), &mut Vec::new());
