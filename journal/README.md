@@ -32,6 +32,13 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 - [A search for siblings](a-search-for-siblings.md): a review and a stress of what only real threads and files exercise
 - [What breaks first](what-breaks-first.md): at the target, at 1,000 machines and at ten times the load
 
+## The fixes of 0.5.1
+
+- [Testing 0.5.1](testing-0.5.1.md): what each wave of testers found, the runs that failed, and what the fixes cost
+- [What became of the leads on 0.5.0](what-became-of-the-leads-on-0.5.0.md): the suspicions of loss and of holes, and which are still untried
+- [What a scheduled backup may delete](what-a-scheduled-backup-may-delete.md): only older backups, and only their own files
+- [A prepared statement is at first a draft](drafts-of-prepared-statements.md): its parameters are read again when its catalog moves
+
 ## The decisions of 0.5
 
 - [Readers off the buyers' path](readers-off-the-buyers-path.md): a replica, a cycle and relays for readers, why gateways strayed, and no magic widths

@@ -79,11 +79,11 @@ These were only read, or not looked at:
 - `with_brief_hints` shortens the list of reliances without lowering the bases that point into it. A wait inside it under READ COMMITTED may therefore leave a base beyond the list's end. That has not been reproduced.
 - Creating partitions in one transaction is quadratic, though it yields: each 500 of 2,000 took 3, 7, 14 and 23 s.
 
-## A seed that failed, and is not understood
+## A seed that failed
 
 At f5af4ba8, `simulator -s loads 930000116` fails every time: 30 s after the faults have stopped, a store is still copying one range. It has sent 867,000 reads elsewhere, and has attached 418 files.
 That seed [had once made no progress before](loads-through-files.md), and this is an open bug, probably of storage.
 
 In that commit a checker sent signs of life for any grace at all, and this seed takes an attempt of three keys for a huge one. So the run took another path from its first change of schema on. No partition moved after 1.4 s, so the end of grace played no part.
 Those messages were needless for a grace of up to 500 ms, and have been taken out again. **That only puts the seed back on its old path, and mends nothing.** Use that commit to trace the bug.
-A guess from reading: each attached file makes the copier drop its requests for those keys (`Copier::note_attached`), so loads that go on may keep a copy from ending.
+A guess from reading: each attached file makes the copier drop its requests for those keys (`Copier::note_attached`), so loads that go on may keep a copy from ending. That guess was not the cause of the other two seeds that failed so: [a store caught up one bucket at a time](bugs/a-store-caught-up-one-bucket-at-a-time.md).

@@ -15,4 +15,5 @@ A check that seems broken is validated in a session of its owner, before it is l
 
 **A second try.** The old body of a replaced function can give just the values that 0.4.0's rules give, as the tester of these fixes, a model, showed. So a column that already has the newest rules and calls a user's function is never computed again, and the command names it. `backup/a_restore_keeps_a_stored_value_that_only_looks_misread.py` shows it.
 
-**A regression on the way.** The first fix took a value that it could not compute outside of a session, as one that calls `current_user`, for unexplained. So a column that 0.4.0 had really misread kept its old meaning, and `backup/an_upgrade_fits_rows_to_the_new_rules_beside_writers.py` failed. A session of the table's owner now decides such a case, and that of a partitioned table.
+**A regression on the way.** The first fix took a value that it could not compute outside of a session, as one that calls `current_user`, for unexplained. So a column that 0.4.0 had really misread kept its old meaning, and `backup/an_upgrade_fits_rows_to_the_new_rules_beside_writers.py` failed. A session of the table's owner now decides such a case.
+It first decided for every partitioned table too, and failed under forced row security, so that only the partitions were renewed (S5, never released). The tester of these fixes, a model, found that. The partitions' stored rows now come first: `backup/an_upgrade_renews_a_partitioned_table_with_forced_row_security_as_a_whole.py`.

@@ -33,11 +33,7 @@ pub async fn renew(renewal: &mut Renewal<'_>) -> Result<()> {
         if let Holder::Default(place) = holder
             && table.columns[place].default.iter().any(|sql| schema.misread().part(&object, holder, sql))
         {
-            let mut renewed = Table::clone(&table);
-            renewed.columns[place].default.iter_mut().for_each(|sql| sql.read_by(Rules::NEWEST));
-            let (was, is) = (layout(&schema, catalog, &table)?, layout(&schema, catalog, &renewed.into())?);
-            let is_in_doubt = table.partitioning.is_some()
-                || Fit::of_rows(renewal.database, &schema, [&was, &is], holder).await?.has_unexplained;
+            let is_in_doubt = may_have_unexplained(renewal, &schema, &table, place).await?;
             if is_in_doubt && renewal.run(catalog.owner(table.oid), &comparison(&table, place)).await.is_err()
             {
                 tell_of_unexplained(renewal, &schema, &table, place)?;
@@ -58,6 +54,31 @@ pub async fn renew(renewal: &mut Renewal<'_>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Whether some stored value of a generated column, in the table or its partitions, is not known to fit either rules.
+async fn may_have_unexplained(
+    renewal: &Renewal<'_>,
+    schema: &Schema,
+    table: &Table,
+    place: usize,
+) -> Result<bool> {
+    let (catalog, name) = (&schema.catalog, &table.columns[place].name);
+    for object in catalog.objects() {
+        let Object::Table(part) = object else { continue };
+        if part.oid != table.oid && !part.ancestors.contains(&table.oid) {
+            continue;
+        }
+        let Some((place, _)) = part.visible().find(|(_, column)| column.name == *name) else { continue };
+        let mut renewed = Table::clone(part);
+        renewed.columns[place].default.iter_mut().for_each(|sql| sql.read_by(Rules::NEWEST));
+        let (was, is) = (layout(schema, catalog, part)?, layout(schema, catalog, &renewed.into())?);
+        if Fit::of_rows(renewal.database, schema, [&was, &is], Holder::Default(place)).await?.has_unexplained
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// For a part that may have been renewed without its rows.
