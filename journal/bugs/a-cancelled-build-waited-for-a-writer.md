@@ -18,3 +18,8 @@ The lease's removal took no lock, and so would have failed the idle writer with 
 ## Test
 
 `waiting_builds::a_build_that_times_out_neither_waits_for_an_idle_writer_nor_fails_it` and `tests/bugs/schema/a_cancelled_index_build_does_not_wait_for_an_idle_writer.py`.
+
+## Open: what this fix caused
+
+The tester of these fixes, a model, found that a cancelled `ADD CHECK` now stays in force for as long as the table's writers overlap (S5). Each try at removing it waits only 100 ms for them. To wait longer would stop new writers meanwhile, and not to wait would fail the open ones.
+The fix stays, since a build that cannot be cancelled was worse. `schema/a_cancelled_change_of_a_busy_table_goes_away.py` is marked.
