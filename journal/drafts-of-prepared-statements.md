@@ -20,13 +20,30 @@ plans a statement again after a wait and runs a pipeline again after a conflict.
 
 - A portal's description that lies just before its Execute and has not been sent is written again. That is how libpq, psycopg, node-postgres and JDBC ask.
 - A statement whose columns have changed after any description does not replace the named one, since a driver may read later rows by the old description. Each portal with its own description works out its own, and later requests get PostgreSQL's 0A000.
-- If the client has been told the parameters' types in this transaction, a change fails with 40001. A wider integer, and `text` for `varchar`, go on, since the cast gives the same value.
+- If the client has been told the parameters' types in this transaction, a change fails with 40001. A wider integer, and `text` for `varchar`, go on, since the cast gives the same value. Outside a block, changed columns give 0A000 instead.
 - A statement that was prepared in an earlier transaction, but neither described nor run, is analyzed again only if the catalog moves while it first runs. PostgreSQL also keeps the old types across a change that came in between.
 
 ## Cost
 
 A draft runs in a portal, and not as a bare exchange, and its Bind keeps a copy of the parameters if their types were inferred. Clients that send a Parse with each statement pay that inside transaction blocks. Outside them they mostly took the portal already.
 A statement that has run once pays one more lookup of its name in a pipeline, and keeps a copy only of parameters such as times, arrays and enums. None of this was measured.
+
+## Bugs that were found afterwards
+
+All were found by the tester of these fixes, a model. The tests of the first three are in `tests/bugs/schema`.
+
+- **Binary bytes were read again as another type (S1, caused by drafts).** The bigint 1250 waited for a change to `float8`, and 6.176e-321 was stored. `bind_again` read the kept bytes as whatever the new Parse inferred.
+  Now a portal remembers the types of its Bind. The new analysis declares those for the binary values, and serves that portal alone. Where that cannot be done, as for an enum, it fails with 40001.
+  If a run in text format has changed the types of an earlier transaction's statement, later binary values are still read as the former types, until a Describe. Each such Bind costs an analysis. `a_later_binary_parameter_keeps_its_type_after_a_run_in_text.py` tests that.
+  The first try never let such a statement change its types. It was dropped unrun, since a second run in text format would have lost its time zone again.
+  The test is `a_binary_parameter_keeps_the_type_that_it_was_prepared_with.py`.
+- **A named statement got its types at its first Bind (S1),** if its thread had a plan for the text. A migration in between gave the same garbage. A named statement with inferred types is now analyzed at its Parse, which costs a snapshot, unmeasured.
+  The unnamed statement is still put off, so one that is parsed in one request and bound in binary format after a migration remains exposed, by a reading of the code.
+  The test is `a_statement_that_others_have_planned_gets_its_types_at_its_parse.py`.
+- **A lone query of asyncpg got 40001 beside a new column (S5, caused by drafts).** `parse_again` gave up before `check_columns` could give the 0A000 on which asyncpg prepares again. Outside a block, that check now comes first.
+  The test is `a_lone_query_of_asyncpg_outlasts_a_new_column.py`.
+- **Open (S5): a named statement that returns its retried pipeline's own enum keeps the dead oid,** and fails with 42704. The new oid counts as other columns. No fix has been tried.
+  The marked test is `tests/bugs/outcomes/a_statement_of_a_retried_pipeline_knows_its_own_enum.py`.
 
 ## Wrong guesses
 

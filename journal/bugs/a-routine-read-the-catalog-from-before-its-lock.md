@@ -33,3 +33,13 @@ A routine that asks about the catalog starts again for each lasting change of sc
 ## Tests
 
 `tests/stories/routines/newer_catalogs.story`.
+
+## Still open
+
+Both were found by the tester of these fixes, a model. Their marked tests are in `tests/bugs/schema`.
+
+- **A needless 40001 (S5), which this fix caused.** A deferred trigger that asks the catalog anything fails its `COMMIT` beside any lasting change of schema, since nothing can run it again.
+  To let it pass when objects have only been added was weighed and not built: `to_regclass` would then miss the holder's new table, and an error would become a wrong answer. It needs a record of what was asked, or a way to run deferred triggers again.
+  The test is `a_deferred_trigger_that_asks_the_catalog_outlasts_an_unrelated_table.py`.
+- **Variants that it misses (S2).** They are a table's row type, a name that now resolves otherwise, a branch that begins with `COMMIT`, and a deferred trigger's types and sequences. No fix has been tried.
+  The test is `a_routine_that_waited_sees_its_holders_row_types_and_names.py`.

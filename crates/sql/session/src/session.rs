@@ -579,7 +579,9 @@ impl Session {
                 .as_ref()
                 .and_then(|it| it.current_plan(&prepared.parameters, &self.context))
                 .is_some_and(|it| {
-                    it.time_literals == TimeLiterals::None && (name.is_empty() || it.labels.is_empty())
+                    // A named statement may first be used much later, and must then have the types of now.
+                    let is_fixed = it.labels.is_empty() && it.parameters == prepared.parameters;
+                    it.time_literals == TimeLiterals::None && (name.is_empty() || is_fixed)
                 });
         let prepared =
             if prepared.is_deferred { Rc::new(prepared) } else { self.make_draft(&prepared).await? };
@@ -658,10 +660,10 @@ impl Session {
         match self.status {
             Status::Failed => Ok(prepared),
             _ if prepared.borrows_columns() => {
-                let prepared = self.brought_up_to_date(prepared, false).await?;
+                let prepared = self.brought_up_to_date(prepared, false, None).await?;
                 Box::pin(self.make_draft(&prepared)).await
             }
-            _ => self.brought_up_to_date(prepared, false).await,
+            _ => self.brought_up_to_date(prepared, false, None).await,
         }
     }
 
@@ -717,7 +719,12 @@ impl Session {
         parameter_formats: &Formats,
         result_formats: Formats,
     ) -> Result<()> {
-        let prepared = self.bindable(statement).await;
+        let prepared = match self.bindable(statement).await {
+            Ok(prepared) if prepared.has_former_types() && self.status != Status::Failed => {
+                Box::pin(self.with_former_types(prepared, parameters, parameter_formats)).await
+            }
+            other => other,
+        };
         let prepared = self.conclude(prepared)?;
         let (given, wanted) = (parameters.len(), prepared.parameters.len());
         if given != wanted {

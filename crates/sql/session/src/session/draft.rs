@@ -6,6 +6,8 @@
 //! Invariant: a draft runs only with the types that its Parse would infer under the catalog that it runs in, its own
 //! transaction's later changes aside, and with parameters that were read as those. If the client has been told
 //! otherwise, and that cannot be taken back, it fails with 40001.
+//!
+//! Invariant: bytes in binary format are read only as the type that they were bound as, whatever a new Parse would infer.
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
@@ -17,7 +19,7 @@ use types::{Category, Result, Type, Value};
 
 use super::portal::with_settings;
 use super::sink::Sink;
-use super::{Prepared, Session, is_in_catalog};
+use super::{Prepared, Session, Status, is_in_catalog};
 use crate::{Client, Formats, OutputColumn};
 
 /// What a session has been through, by which its drafts tell their age.
@@ -48,6 +50,10 @@ pub struct Draft {
 #[derive(Default)]
 struct Origin {
     declared: Vec<Type>,
+    /// [`Counts::rests`] at the first analysis.
+    made_at: u64,
+    /// The parameters' types, if they have changed in a later transaction than that, and the client has not been told.
+    former_types: RefCell<Option<Vec<Type>>>,
     /// For a `PREPARE`: what it called those.
     type_names: OnceCell<Vec<ast::Node>>,
     /// [`Counts::rests`] when the statement was first described.
@@ -70,6 +76,8 @@ impl Draft {
 pub struct SentParameters {
     values: Vec<Option<Box<[u8]>>>,
     formats: Formats,
+    /// What the Bind read them as.
+    types: Vec<Type>,
 }
 
 impl SentParameters {
@@ -83,7 +91,14 @@ impl SentParameters {
         let is_inferred = prepared.draft.as_ref().is_some_and(|it| it.origin.declared != prepared.parameters);
         (is_inferred || !prepared.parameters.iter().all(is_plain)).then(|| {
             let values = values.iter().map(|value| value.map(Box::from)).collect();
-            Rc::new(SentParameters { values, formats: formats.clone() })
+            Rc::new(SentParameters { values, formats: formats.clone(), types: prepared.parameters.clone() })
+        })
+    }
+
+    /// The place and the type of each binary value that these `types` would read as something else.
+    fn misread_as<'a>(&'a self, types: &'a [Type]) -> impl Iterator<Item = (usize, Type)> + 'a {
+        self.types.iter().copied().enumerate().filter(move |&(place, ty)| {
+            self.formats.is_binary(place) && self.values[place].is_some() && types.get(place) != Some(&ty)
         })
     }
 }
@@ -130,9 +145,18 @@ impl Prepared {
         Prepared { bound: self.bound.clone(), ..Prepared::new(self.statement.clone(), declared) }
     }
 
+    /// Whether its Binds must go through [`Session::with_former_types`].
+    pub(super) fn has_former_types(&self) -> bool {
+        self.draft.as_ref().is_some_and(|draft| draft.origin.former_types.borrow().is_some())
+    }
+
     /// Whether it is a draft that may run as it is, so long as it does not wait.
     pub(super) fn is_from_earlier_transaction(&self, now: &Counts) -> bool {
-        self.draft.as_ref().is_some_and(|it| it.basis.borrow().1 != now.rests && it.successor.get().is_none())
+        !self.has_former_types()
+            && self
+                .draft
+                .as_ref()
+                .is_some_and(|it| it.basis.borrow().1 != now.rests && it.successor.get().is_none())
     }
 
     pub(super) fn note_type_names(&self, names: &[ast::Node]) {
@@ -146,6 +170,7 @@ impl Prepared {
     /// Its Describe is being answered.
     pub(super) fn note_telling(&self, now: &Counts) {
         self.note_description();
+        self.draft.iter().for_each(|draft| _ = draft.origin.former_types.take());
         self.draft.iter().for_each(|draft| draft.origin.told_at.update(|then| then.or(Some(now.rests))));
     }
 
@@ -163,7 +188,9 @@ impl Prepared {
 impl Session {
     /// For a statement that has just been `analyzed`, with these `declared` types. `None` if nothing was worked out.
     pub(super) fn draft_of(&self, analyzed: &Prepared, declared: &[Type]) -> Option<Rc<Draft>> {
-        let origin = || Rc::new(Origin { declared: declared.to_vec(), ..Origin::default() });
+        let origin = || {
+            Rc::new(Origin { declared: declared.to_vec(), made_at: self.counts.rests, ..Origin::default() })
+        };
         let has_query = analyzed.statement.as_ref()?.query().is_some();
         let has_result = analyzed.columns.is_some()
             || analyzed.parameters != declared
@@ -189,7 +216,9 @@ impl Session {
     /// Makes an ordinary prepared statement of a draft that has become final.
     pub(super) fn finalize(&mut self, name: &str) {
         let Some(prepared) = self.prepared.get_mut(name) else { return };
-        if prepared.draft.as_ref().is_some_and(|draft| draft.is_final(&self.counts)) {
+        if prepared.draft.as_ref().is_some_and(|draft| draft.is_final(&self.counts))
+            && !prepared.has_former_types()
+        {
             *prepared = Prepared { draft: None, ..Prepared::clone(prepared.latest()) }.shared();
         }
     }
@@ -227,8 +256,39 @@ impl Session {
         })
     }
 
-    /// Analyzes a draft as its Parse would now. The result takes its place, unless the client has heard of other columns.
+    /// The statement for a Bind whose binary `values` were made for the types that it had when it was prepared.
+    pub(super) async fn with_former_types(
+        &mut self,
+        prepared: Rc<Prepared>,
+        values: &[Option<&[u8]>],
+        formats: &Formats,
+    ) -> Outcome<Rc<Prepared>> {
+        let former = prepared.draft.as_ref().and_then(|draft| draft.origin.former_types.borrow().clone());
+        let mut types = prepared.parameters.clone();
+        for (place, ((ty, former), value)) in
+            types.iter_mut().zip(former.unwrap_or_default()).zip(values).enumerate()
+        {
+            if value.is_some() && formats.fit(values.len()) && formats.is_binary(place) {
+                *ty = former;
+            }
+        }
+        if types == prepared.parameters {
+            return Ok(prepared);
+        }
+        Ok(Rc::new(self.analyze(&prepared.as_declared(types)).await?))
+    }
+
+    /// Analyzes a draft as its Parse would now. The result takes its place, unless the client may rely on the old one.
     pub(super) async fn parse_again(&mut self, old: &Prepared) -> Outcome<Rc<Prepared>> {
+        self.parse_again_for(old, None).await
+    }
+
+    /// The same, for a portal that has been `sent` these parameters.
+    async fn parse_again_for(
+        &mut self,
+        old: &Prepared,
+        sent: Option<&SentParameters>,
+    ) -> Outcome<Rc<Prepared>> {
         let Some(draft) = &old.draft else { return Err(Failure::LiteralsOutdated) };
         if let Some(successor) = draft.successor.get() {
             return Ok(successor.latest().clone());
@@ -238,14 +298,30 @@ impl Session {
             Some(names) => self.types_named(names).await?,
             None => origin.declared.clone(),
         };
-        let new = self.analyze(&old.as_declared(declared)).await?;
-        let has_other_columns = !have_same_shape(old.columns.as_ref(), new.columns.as_ref());
-        if origin.told_at.get().is_some() && (has_other_columns || old.parameters != new.parameters) {
+        let mut new = self.analyze(&old.as_declared(declared)).await?;
+        let (is_told, has_other_types) = (origin.told_at.get().is_some(), old.parameters != new.parameters);
+        if is_told && self.status == Status::Idle && !self.is_of_lost_try(old) {
+            // Outside a block, a driver answers this error by preparing the statement again.
+            old.check_columns(new.columns.as_ref())?;
+        }
+        if is_told && (has_other_types || !have_same_shape(old.columns.as_ref(), new.columns.as_ref())) {
             return Err(Failure::LiteralsOutdated);
         }
+        let mut types = new.parameters.clone();
+        for (place, ty) in sent.iter().flat_map(|sent| sent.misread_as(&new.parameters)) {
+            // A type of the catalog may be gone.
+            *types.get_mut(place).filter(|_| !is_in_catalog(ty)).ok_or(Failure::LiteralsOutdated)? = ty;
+        }
+        let keeps_types = types != new.parameters;
+        if keeps_types {
+            new = self.analyze(&old.as_declared(types)).await?;
+        } else if has_other_types && origin.made_at != self.counts.rests {
+            origin.former_types.borrow_mut().get_or_insert_with(|| old.parameters.clone());
+        }
+        let has_other_columns = !have_same_shape(old.columns.as_ref(), new.columns.as_ref());
         let needs_description = draft.needs_description || has_other_columns && origin.is_described.get();
         let new = Rc::new(Prepared { draft: Some(self.new_draft(origin, needs_description)), ..new });
-        if !needs_description {
+        if !needs_description && !keeps_types {
             draft.successor.get_or_init(|| new.clone());
         }
         Ok(new)
@@ -256,13 +332,14 @@ impl Session {
         &mut self,
         prepared: Rc<Prepared>,
         is_in_doubt: bool,
+        sent: Option<&SentParameters>,
     ) -> Outcome<Rc<Prepared>> {
         let looks = is_in_doubt || prepared.parameters.iter().any(|&ty| is_in_catalog(ty));
         if looks {
             Box::pin(self.preview_catalog()).await?;
         }
         if self.is_of_lost_try(&prepared) || looks && self.is_outdated(&prepared)? {
-            return Box::pin(self.parse_again(&prepared)).await;
+            return Box::pin(self.parse_again_for(&prepared, sent)).await;
         }
         Ok(prepared)
     }
@@ -277,13 +354,14 @@ impl Session {
         let place = self.find_portal(name)?;
         let portal = &mut self.portals[place];
         portal.prepared = portal.prepared.latest().clone();
-        let old = portal.as_bound(&self.context);
+        let (old, sent) = (portal.as_bound(&self.context), portal.sent.clone());
         let new = match old.borrows_columns() && old.draft.is_some() {
-            true => self.parse_again(&old).await?,
-            false => self.brought_up_to_date(old.clone(), is_in_doubt).await?,
+            true => self.parse_again_for(&old, sent.as_deref()).await?,
+            false => self.brought_up_to_date(old.clone(), is_in_doubt, sent.as_deref()).await?,
         };
         let portal = &mut self.portals[place];
-        if new.columns.as_ref().is_some_and(|columns| !portal.formats.fit(columns.len())) {
+        let misreads = sent.is_some_and(|sent| sent.misread_as(&new.parameters).next().is_some());
+        if misreads || new.columns.as_ref().is_some_and(|columns| !portal.formats.fit(columns.len())) {
             return Err(Failure::LiteralsOutdated);
         }
         if !Rc::ptr_eq(&old, &new) {
@@ -291,7 +369,7 @@ impl Session {
         }
         let (portal, context) = (&self.portals[place], &self.context);
         let values = match portal.sent.as_deref() {
-            Some(SentParameters { values, formats }) => {
+            Some(SentParameters { values, formats, .. }) => {
                 let values = Vec::from_iter(values.iter().map(Option::as_deref));
                 let read = || self.read_parameters(&values, &portal.prepared.parameters, formats);
                 Rc::new(with_settings(context, portal.bound.settings.clone(), read)?)
