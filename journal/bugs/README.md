@@ -886,6 +886,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [Changes of two groups' members deadlocked](changes-of-two-groups-deadlocked.md)
 - [Changes were refused for a name in a function's body](changes-were-refused-for-a-name-in-a-body.md)
 - [Checks and triggers read columns that were not recorded](checks-read-columns-unrecorded.md)
+- [Clients that paused in a COPY held up other writers](clients-that-paused-in-a-copy-held-up-other-writers.md)
 - [Clients that retried their deadlocks never committed](the-oldest-never-finishes.md)
 - [Commits on later images of the journals were dropped in silence](later-journals-were-dropped-in-silence.md)
 - [Constants in many statements stayed, and nobody was charged](constants-in-many-statements-stayed-uncharged.md)

@@ -491,6 +491,22 @@ impl Transaction {
         }
     }
 
+    /// Its session waits for the client's next message. Not every kind of statement [ends](Self::end_statement) here.
+    pub fn note_idle(&self) {
+        self.park_permit(&mut self.state());
+    }
+
+    /// For a wait for the client within a statement, which counts as one between two statements does.
+    pub async fn await_client<T>(&self, waits: impl Future<Output = T>) -> T {
+        let was_parked = self.state().parked.is_some();
+        self.park_permit(&mut self.state());
+        let outcome = waits.await;
+        if !was_parked {
+            self.unpark_permit(&mut self.state());
+        }
+        outcome
+    }
+
     pub(crate) fn unpark_permit(&self, state: &mut State) {
         if let Some((parked, permit)) = state.parked.take().zip(state.permit.as_mut()) {
             self.database.limiter(state.class, |limiter| limiter.unpark(permit, parked));

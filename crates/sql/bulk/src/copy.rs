@@ -130,7 +130,7 @@ async fn copy_out(
         send(client, &mut line);
         count += 1;
         if client.is_full() {
-            client.flush().await?;
+            context.await_client(client.flush()).await?;
             context.rights.note_news();
         }
     }

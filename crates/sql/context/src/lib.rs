@@ -14,6 +14,7 @@ mod context;
 pub mod copies;
 mod environment;
 pub mod failure;
+mod idling;
 pub mod misread;
 pub mod newer_indexes;
 pub mod notifications;

@@ -400,7 +400,7 @@ impl Context {
         let slot = self.services.find_slot(name).await?;
         let (database, began) = (&self.services.database, self.services.database.now());
         while !self.await_other_users(name, waits).await? && database.now() < began + SILENCE_BEFORE_DROP {
-            database.sleep(POLL).await;
+            self.sleep_aside(POLL).await;
         }
         self.audit_slot("drop", name);
         self.services.remove_slot(&slot).await?;
@@ -459,7 +459,7 @@ impl Context {
                 let message = format!("replication slot \"{name}\" is active for PID {}", rival.process_id);
                 return Err(Error::new(code::OBJECT_IN_USE, message));
             }
-            database.sleep(POLL).await;
+            self.sleep_aside(POLL).await;
         }
     }
 }

@@ -65,7 +65,7 @@ pub async fn await_namesake(context: &Context, create: &ast::IndexStmt) -> Outco
         } else if services.database.now() - last_sign_of_life > WAIT_FOR_ABANDONED_BUILD {
             return Err(unfinished(&create.idxname).into());
         }
-        services.database.sleep(LOOK_AT_BUILD_EVERY).await;
+        context.sleep_aside(LOOK_AT_BUILD_EVERY).await;
     }
 }
 

@@ -81,7 +81,7 @@ async fn await_writers_until(context: &Context, tables: &[Oid], deadline: Time) 
             if database.now() >= deadline {
                 return Err(Error::LockNotAvailable(Key::default()).into());
             }
-            database.sleep(pause).await;
+            context.sleep_aside(pause).await;
             (open, pause) = (writers_of(context, tables).await, (2 * pause).min(timing::STALL));
         }
     }

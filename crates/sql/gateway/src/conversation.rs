@@ -233,6 +233,7 @@ impl Conversation<'_> {
                 self.fail(error)?;
                 skipping = !ends_exchange;
             }
+            self.session.note_idle();
             if ends_exchange {
                 self.end_exchange().await?;
             } else if self.socket.is_full() && !self.session.holds_answers_back() {

@@ -342,6 +342,11 @@ impl Session {
         (self.context.process_id, &self.context.user, &self.context.database_name)
     }
 
+    /// To be called before each wait for the client between two messages, so that an open transaction takes nobody's place.
+    pub fn note_idle(&self) {
+        self.open.iter().for_each(|open| open.transaction.note_idle());
+    }
+
     pub fn canceller(&self) -> Canceller {
         self.canceller.clone()
     }

@@ -66,7 +66,7 @@ impl Input {
         if again.is_some() || self.has_ended {
             return Ok(again);
         }
-        let data = client.read_copy_data().await.inspect_err(|_| self.kept = None)?;
+        let data = context.await_client(client.read_copy_data()).await.inspect_err(|_| self.kept = None)?;
         self.has_ended = data.is_none();
         if let Some(data) = &data {
             self.kept = self.kept.take().and_then(|kept| kept.with(data, context));

@@ -70,7 +70,7 @@ pub async fn stop(context: &Context, process_id: i32, how: Stop, timeout: Durati
             context.warn(code::WARNING, &format!("backend with PID {process_id} did not terminate in time"));
             return Ok(false);
         }
-        database.sleep(LOOK_EVERY).await;
+        context.sleep_aside(LOOK_EVERY).await;
     }
     Ok(true)
 }

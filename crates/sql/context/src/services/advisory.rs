@@ -373,7 +373,7 @@ async fn await_freedom(
             (Holder::Another(token), _) => {
                 transaction.withdraw_lock_requests();
                 transaction.wait_behind_presence(&presence_of(token), wait()).await?;
-                services.database.sleep(LOOK_EVERY).await;
+                transaction.aside(services.database.sleep(LOOK_EVERY)).await;
             }
         }
     }

@@ -292,7 +292,7 @@ impl Rest {
             if sink.kept.is_some() {
                 memory.add_row(&row)?;
             } else if sink.is_full() {
-                sink.client.flush().await?;
+                context.await_client(sink.client.flush()).await?;
                 context.rights.note_news();
             }
         }

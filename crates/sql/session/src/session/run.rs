@@ -576,7 +576,7 @@ pub(super) async fn stream(
             if holds_rows {
                 memory.add_row(&row)?;
             } else if sink.is_full() {
-                sink.client.flush().await?;
+                context.await_client(sink.client.flush()).await?;
                 context.rights.note_news();
             }
         }

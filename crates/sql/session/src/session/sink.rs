@@ -122,7 +122,7 @@ impl<'a> Sink<'a> {
         for row in rows {
             self.send(&row, columns, context)?;
             if self.is_full() {
-                self.client.flush().await?;
+                context.await_client(self.client.flush()).await?;
                 context.rights.note_news();
             }
         }
