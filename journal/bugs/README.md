@@ -309,6 +309,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A lock was handed over across a missed generation](a-lock-was-handed-over-across-a-missed-generation.md)
 - [A lock's holder left no mark in a database with PostgreSQL's READ COMMITTED](a-holder-at-read-committed-left-no-mark.md)
 - [A locking cursor lost a row whose key had changed](a-locking-cursor-lost-a-moved-row.md)
+- [A locking cursor missed a row whose key left its condition and came back](a-locking-cursor-misses-a-row-that-came-back.md)
 - [A locking cursor moved the snapshot under another cursor](a-locking-cursor-moved-anothers-snapshot.md)
 - [A locking cursor returned a row with an outdated stamp](a-cursor-missed-a-new-stamp.md)
 - [A locking cursor sorted its rows anew](a-locking-cursor-sorted-its-rows-anew.md)
@@ -371,6 +372,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A missing publication loses changes](a-missing-publication-loses-changes.md)
 - [A missing row put a NULL in a domain](a-missing-row-put-a-null-in-a-domain.md)
 - [A move between partitions outlived its undo](a-move-between-partitions-outlived-its-undo.md)
+- [A move out of a disabled partition left an orphan](a-move-out-of-a-disabled-partition-left-an-orphan.md)
 - [A move to another partition restarted its waiter](a-move-to-another-partition-restarted-its-waiter.md)
 - [A moved row could not be told from a new one](a-moved-row-could-not-be-told-from-a-new-one.md)
 - [A moved row was inserted before it was deleted](a-moved-row-was-inserted-before-it-was-deleted.md)
@@ -614,6 +616,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A statement that was run again whole took new rows](a-second-run-met-new-rows.md)
 - [A statement took memory before its first checkpoint](a-statement-took-memory-before-its-first-checkpoint.md)
 - [A statement's rows came partition by partition](a-statements-rows-came-partition-by-partition.md)
+- [A store caught up one bucket at a time](a-store-caught-up-one-bucket-at-a-time.md)
 - [A store in another region caught up too slowly](a-distant-store-caught-up-too-slowly.md)
 - [A store that dropped its backlog never finished a repair](a-store-kept-its-damaged-files-for-30-seconds.md)
 - [A store that hovered a few seconds behind never became ready](a-laggard-hovered-for-good.md)
@@ -981,7 +984,6 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [One tenant's call locked a row of another tenant](one-tenants-call-locked-anothers-row.md)
 - [One value aborted a gateway, and stopped replication for good](a-vector-with-a-null.md)
 - [Only 64 transactions of a thread kept their snapshots](only-64-transactions-kept-their-snapshots.md)
-- [Open: a locking cursor misses a row whose key left its condition and came back](a-locking-cursor-misses-a-row-that-came-back.md)
 - [Open: statistics views show NULL for what is not kept](statistics-views-show-null-for-what-is-not-kept.md)
 - [Opening a store deleted the files that its manifest did not list](opening-a-store-deleted-unlisted-files.md)
 - [Operands were counted as levels of nesting](operands-were-counted-as-levels.md)
