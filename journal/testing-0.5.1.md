@@ -39,3 +39,36 @@ Four more runs did not start, through the tester's own mistakes. The late answer
 - An import dropped a superuser's explicit grants, and did not name the role.
 - The recall of a sequence's blocks by `setval` seems to trust wall clocks to within 60 s.
 - A caught error of DDL was not serialized, and `test_decoding` prints a domain's base type.
+
+## The second wave, on the fixes
+
+Four new testers each read a group of fixes, and had up to half an hour to break it on real processes.
+
+| fixes of | S1 | S3 | S2 | S4 | S5 | caused by the fixes | still open |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Slots, backups and holes | 2 | 3 | 1 | 0 | 0 | 1 | 0 |
+| Snapshots, shortcuts and stored expressions | 0 | 0 | 3 | 0 | 0 | 1 | 3, two of them in part |
+| Prepared statements and migrations | 2 | 0 | 1 | 0 | 5 | 5 | 4 |
+| Long turns and overload | 0 | 0 | 0 | 1 | 0 | 1 | 0 |
+
+So the finds have not fallen, and eight of the eighteen came with a fix. Two of those eight are open, both S5: a deferred trigger that asks the catalog can get a needless 40001, and a cancelled check can outlast its table's writers.
+
+**No tester has seen** the mending of those finds, the fix for dead gateways and pollers, the locking cursor, or the catching up of stores.
+
+**What held.** A rolling upgrade from 0.5.0 during a sale: 15,225 commits, none lost, and no failed request. Five cold starts, two of them during `scale`. 576 races of `DETACH` and `DROP` with writers. Two loads with cancels or faults lost no update, and their pollers skipped no id.
+
+**Seen, and not traced.** After `scale`, killing stores one by one gave young snapshots a timeout in one run of four, on 0.5.0 too. An enum's label that was renamed beside `ALTER TABLE` was once stored for another. One load with cancels and faults hung for ten minutes, probably in the tester's own cancel at a paused gateway.
+
+### Second readings of changed tests
+
+| test | verdict |
+|---|---|
+| `silent_replicas_stay_in_their_range…` | Less strict at first. It was mended, and a second reader found it stricter |
+| `databases_share_nothing_but_roles`, storage's `Busy`, the wiretaps and the limiter's parking | As strict |
+| The spelling of a pipeline's ids | As exact, and it gives up one round trip, since ids are no longer drawn ahead |
+| `an_old_snapshot_outlasts_an_overload` | Its reads cost twice as much. That is a change of a fault test's workload, though to a harder one |
+| `a_barrier_view_picks_its_rows…`, which now expects PostgreSQL's answer, and the pledge of version 11 in `an_upgrade_waits_for_every_machines_pledge.py` | Nobody has read these yet |
+
+### Checks that are owed
+
+Of the new mutants, about thirty have never been planted, and three that survived or were unclear have not been planted again since their tests were strengthened. Several fixes were merged before all their tests had run, because seven developers queued for three builds on 24 cores. The first full run of the suite was stopped in its build for the same reason.

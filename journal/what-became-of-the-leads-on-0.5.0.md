@@ -36,6 +36,7 @@ None of these has been reproduced, so none has a marked test.
 | S1 | Overlapping damage of several replicas can cost rows that the disks still hold between them |
 | S1 | An import does not notice a source that was put back with its memory |
 | S1 | A statement that was described in an earlier transaction keeps a parameter's old type where a cast exists |
+| S1 | An unnamed statement whose Parse was put off, and which is bound in binary only after a change of its column's type, can store those bytes as the new type |
 | S3 | A gateway that is resumed from an image can use a revoked pass for up to a second. A machine's name prefers a MAC address, which a clone can share |
 | S3 | The audit trail can lose lines while its reader stalls. The delay after wrong passwords does not slow a guesser with many connections |
 | S2 | Logical replication shows a NULL that was never committed when one statement swaps unique values |
