@@ -71,4 +71,4 @@ So the finds have not fallen, and eight of the eighteen came with a fix. Two of 
 
 ### Checks that are owed
 
-Of the new mutants, about thirty have never been planted, and three that survived or were unclear have not been planted again since their tests were strengthened. Several fixes were merged before all their tests had run, because seven developers queued for three builds on 24 cores. The first full run of the suite was stopped in its build for the same reason.
+Of some 75 new mutants, about half have never been planted, and three that survived or were unclear have not been planted again since their tests were strengthened. Several fixes were merged before all their tests had run, because seven developers queued for three builds on 24 cores. The first full run of the suite was stopped in its build for the same reason.
