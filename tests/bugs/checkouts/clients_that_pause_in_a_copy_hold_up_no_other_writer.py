@@ -4,6 +4,7 @@ D515, and docs/pauses-and-overload.md: a transaction "does not count once it has
 at the end of a statement. One that waits for COPY's data used to lapse after a second, and is
 now overdue and counts for ever. Beyond 256 on a thread, 16 such sessions a second take all the room, and everybody queues behind them.
 Here 50 begin each second. It showed in every run, and 3c6d0995 holds.
+A SELECT, FETCH or COPY TO whose client does not read keeps its permit in the same way (gateway_admission_permits).
 CONTROL=1 has the same clients pause between two statements.
 """
 # Slow set: judges a time.
