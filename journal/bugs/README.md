@@ -214,6 +214,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A finished restore stayed marked as unfinished](a-finished-restore-stayed-marked.md)
 - [A folder's marker counted as a file (L26)](a-folders-marker-counted-as-a-file.md)
 - [A forced drop ended anybody's session](a-forced-drop-ended-anybodys-session.md)
+- [A forced drop waits for an open change of schema](a-forced-drop-waits-for-a-change-of-schema.md)
 - [A foreign key read a partition's wrong columns](a-foreign-key-read-a-partitions-wrong-columns.md)
 - [A foreign key that was added after DISABLE TRIGGER ALL was off](a-later-foreign-key-was-off.md)
 - [A foreign key's action ran as a statement on each partition](an-action-ran-as-a-statement-on-each-partition.md)

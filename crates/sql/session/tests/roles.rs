@@ -192,7 +192,8 @@ fn databases_share_nothing_but_roles() {
         manager: CREATE DATABASE shop                                   => CREATE DATABASE
         manager@shop: SELECT 1                                          => ERROR 3D000
         manager: CREATE DATABASE own                                    => CREATE DATABASE
-        manager@own: BEGIN; CREATE TABLE notes ()                       => BEGIN; CREATE TABLE
+        manager@own: CREATE TABLE notes (n int)                         => CREATE TABLE
+        manager@own: BEGIN; INSERT INTO notes VALUES (1)                => BEGIN; INSERT 0 1
         manager: DROP DATABASE own WITH (FORCE)                         => DROP DATABASE
         manager@own: COMMIT                                             => ERROR 40001
         ledgerline: DROP ROLE staff                                     => DROP ROLE
