@@ -72,3 +72,17 @@ So the finds have not fallen, and eight of the eighteen came with a fix. Two of 
 ### Checks that are owed
 
 Of some 75 new mutants, about half have never been planted, and three that survived or were unclear have not been planted again since their tests were strengthened. Several fixes were merged before all their tests had run, because seven developers queued for three builds on 24 cores. The first full run of the suite was stopped in its build for the same reason.
+
+## What the fixes cost
+
+A commit with its ten reads takes 18% more processor time than on 0.5.0, and the rate is 12% lower. That is `peak` for 20 s on a fresh cluster, with 1,024 clients of an ordinary role and no cache in the gateways, on an idle machine of 32 cores. The two builds of `make build` took turns, and every audit was clean.
+
+| run | 3c6d0995: commits/s | µs a commit | 938c0939: commits/s | µs a commit |
+|---|--:|--:|--:|--:|
+| 1 | 18,277 | 935 | 15,848 | 1,127 |
+| 2 | 18,229 | 932 | 16,209 | 1,101 |
+| 3 | 18,108 | 955 | 14,837 | 1,183 |
+| 4 | 17,774 | 957 | 16,247 | 1,084 |
+
+In the third run of 938c0939 the host withheld 15 s of processor time, against 1 to 2 s in the others.
+Which fix costs what has not been measured. One suspect is the recorded profile, which is still 0.5.0's, so every changed function is compiled without one: run `make train` first. Others are the timing of turns, the warming of stores, and the new accounts of reads and permits.
