@@ -19,3 +19,7 @@ The story `another_sessions_temporary_sequence_cannot_be_used_by_its_oid`.
 ## Cost
 
 A lookup of the sequence's schema for each call.
+
+## A failed run
+
+The fix at first gave that NULL before it had checked the privilege, where PostgreSQL gives 42501. `scripts/compare-rights` found that in the full suite.

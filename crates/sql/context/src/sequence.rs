@@ -77,6 +77,8 @@ pub async fn call(
     let Some(Object::Sequence(sequence)) = context.catalog().get(oid).cloned() else {
         return Err(Error::new(code::WRONG_OBJECT_TYPE, format!("relation {oid} is not a sequence")).into());
     };
+    context.confirm_rights_to(transaction, oid).await?;
+    authorize(context, effect, &sequence, arguments)?;
     let is_anothers =
         |it: &Catalog| it.is_temporary(sequence.schema) && it.temporary_schema != Some(sequence.schema);
     if is_anothers(&context.catalog()) {
@@ -86,8 +88,6 @@ pub async fn call(
         let message = "cannot access temporary sequences of other sessions";
         return Err(Error::new(code::FEATURE_NOT_SUPPORTED, message).into());
     }
-    context.confirm_rights_to(transaction, oid).await?;
-    authorize(context, effect, &sequence, arguments)?;
     let shows_order = match effect {
         Effect::NextValue => !sequence.takes_blocks(),
         _ => matches!(effect, Effect::SetValue | Effect::SequenceState),
