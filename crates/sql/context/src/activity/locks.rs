@@ -101,12 +101,13 @@ impl Listed {
         Some(Targets::default().of(&key, &self.context))
     }
 
-    /// One that waits for an advisory lock does not count, since a migration that asks may hold that.
+    /// One that waits for anything but a row does not count. The migration that asks may hold that lock, or be ahead in its
+    /// queue, and no search for deadlocks sees a wait for this answer to change.
     pub(super) fn as_writer_of(&self, tables: &[Oid]) -> Option<TransactionId> {
         let transaction = self.context.activity.transaction.borrow().upgrade()?;
         let writes =
             transaction.used_tables().iter().any(|(table, writes)| *writes && tables.contains(&table.0));
-        (writes && !matches!(self.awaited_lock(), Some(LockTarget::Advisory { .. })))
+        (writes && matches!(self.awaited_lock(), None | Some(LockTarget::Row { .. })))
             .then(|| transaction.id())
     }
 }
