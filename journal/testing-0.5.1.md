@@ -86,3 +86,12 @@ A commit with its ten reads takes 18% more processor time than on 0.5.0, and the
 
 In the third run of 938c0939 the host withheld 15 s of processor time, against 1 to 2 s in the others.
 Which fix costs what has not been measured. One suspect is the recorded profile, which is still 0.5.0's, so every changed function is compiled without one: run `make train` first. Others are the timing of turns, the warming of stores, and the new accounts of reads and permits.
+
+## Runs of the full suite
+
+| commit | outcome |
+|---|---|
+| 133f856b | Stopped by hand after 21 minutes, still in its build, which held up the developers' last tests |
+| 5e3925f2 | Four parts failed. `compare-rights` found [a sequence's right checked too late](bugs/another-sessions-temporary-sequence-could-be-moved.md). Scene 79 met [an endless wait](bugs/a-concurrent-change-waited-for-its-own-waiters.md). A new line of a test [hung on an old bug](bugs/a-forced-drop-waits-for-a-change-of-schema.md), and that part was ended by hand. `loads` 1405615693 met [a store's slow catching up](bugs/a-store-caught-up-one-bucket-at-a-time.md) |
+
+From the second on they had all 32 cores, and used a copy of RocksDB and of the old releases that had been built beforehand. The first build of this work also ran on all 32 for about a minute, by mistake.
