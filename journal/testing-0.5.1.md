@@ -93,5 +93,6 @@ Which fix costs what has not been measured. One suspect is the recorded profile,
 |---|---|
 | 133f856b | Stopped by hand after 21 minutes, still in its build, which held up the developers' last tests |
 | 5e3925f2 | Four parts failed. `compare-rights` found [a sequence's right checked too late](bugs/another-sessions-temporary-sequence-could-be-moved.md). Scene 79 met [an endless wait](bugs/a-concurrent-change-waited-for-its-own-waiters.md). A new line of a test [hung on an old bug](bugs/a-forced-drop-waits-for-a-change-of-schema.md), and that part was ended by hand. `loads` 1405615693 met [a store's slow catching up](bugs/a-store-caught-up-one-bucket-at-a-time.md) |
+| b85dee72 | All 89 parts passed. Its binary ran `demo`, and `bench peak` at 2,000 commits a second, with clean audits. The 58 reproductions of losses, wrong answers and holes that had been reported on 0.5.0 all held, unchanged, on the build before it |
 
 From the second on they had all 32 cores, and used a copy of RocksDB and of the old releases that had been built beforehand. The first build of this work also ran on all 32 for about a minute, by mistake.
