@@ -5,3 +5,50 @@
 1. **Where do storage's 660 to 850 µs of a commit go on 32 machines?** One machine shows about 250, and no profiler has run on a fleet. How much of it is misses, and how much is having 50 stores on a machine?
    The smallest cluster that tells is the one on which the figure was taken, since its two trios each carry a hot trio's share of the target when 55,000 commits a second are offered.
 2. **What does a cold store spend on a fan's list of orders, from a real disk, and what does a hot one spend over 100 million seats?** The earlier rehearsals had no profiler. Three cold trios that are as full as at 3 TB, and one hot trio, can tell.
+
+## Before any change
+
+The build was that of 840e1e2c, with a stale profile. The machines were virtual and taken as they came, with TLS, an ordinary role, pausing journals and a frozen subscriber. Every round counts from its first second. Each row is one run.
+
+### 32 machines
+
+The stock was 30 million accounts and 120 million seats, from `generate`. Each gateway's generator had 4,000 connections. The rounds lasted 14 s, and a rule begins a fresh cluster on the same machines.
+
+| stores | offered | commits/s | commit p50 / p99, ms | read p99 | storage: cores, µs a commit | gateways, µs |
+|--:|--:|--:|---|--:|---|--:|
+| 300 | 30,000, the first sale | 29,781 | 32 / 100 | 246 | 18.8, 631 | 745 |
+| 300 | 30,000 | 29,518 | 31 / 77 | 315 | | |
+| 300 | 30,000 | 29,397 | 46 / 130 | 835 | 19.9, 676 | 790 |
+| 300 | 60,000 | 55,116 | 118 / 2,048 | 10,076 | 22.7, 413 | 595 |
+| — | | | | | | |
+| 48 | 30,000, the first sale | 29,506 | — / 64 | 49 | 7.6, 258 | 757 |
+| 48 | 30,000 | 29,576 | — / 93 | 114 | 14.1, 478 | 771 |
+| 48 | 60,000 | 56,912 | — / 287 | 10,076 | 12.1, 213 | 572 |
+
+Storage's 20 cores at 30,000 a second were three things of about equal size. We had expected misses to be the largest, and they were the smallest: 12,000 a second of 440,000 reads.
+
+| | cores | how we knew |
+|---|--:|---|
+| Compaction | 5.7 to 6.5 | `perf` on all six machines. It is also the whole difference between the first two sales on 48 stores |
+| Having 50 stores on a machine, and not 8 | About 6 | The difference between the clusters. It is 100,000 more turns a second, at 60 µs each |
+| The work itself | 7.6 | The first sale on 48 stores |
+
+- **The first sale no longer collapses.** That is the gain of [the rules against overload](five-rules-for-overload.md). Release 0.5.0 had taken 9 to 10 s at the readers' p99.
+- **The slow reads waited for a connection,** 782 of 835 ms. Two of the eleven gateways' hosts withheld half of their time, so the other readers' gateways had 65,000 reads a second each. At 28 ms a read that takes all the 2,000 connections that a generator has for reading. Their processors were half idle.
+- **At 60,000 the buyers' gateways were full,** at 80 to 88% busy, and storage was not.
+
+### The tiers
+
+Nine cold machines of four cores had 179 million orders, and three hot ones of eight cores had 100 million seats, in eight stores each. 11,500 commits a second are those cold machines' share of the target.
+
+| | commit p50 / p99, ms | read p99 | storage, µs a commit | echo p50 / p99 |
+|---|---|--:|--:|---|
+| The first sale, of 22 s | 30 / 182 | 136 | 1,345 | 1.8 / 15 |
+| The second | 26 / 62 | 35 | 1,099 | |
+
+A checker's host withheld 40% in the first. The cold machines were half busy, and their profile was flat: the stores' own threads and the switch took 48%, readers of the disk 14%, and compaction 9%. In the first sale, fills that nobody had asked for took 22% and page faults 7%.
+So the cold tier needs no redesign. The load took 240 s, although seven of its twelve parts were done after 143, since one trio lagged.
+
+### What went wrong
+
+The first cluster was borrowed in vain, for 6 core-hours: a brace in our script had been rehearsed with another list of hosts. And the profiler on 32 machines began too early, so that it had only the sale's first second or two. Its share for compaction is therefore too high, and only the cores count.

@@ -161,6 +161,7 @@ fn plan(Arguments { mut hosts, demand, mut counts, ports, cluster }: Arguments) 
     let (mut cold, mut hosts): (Vec<_>, Vec<_>) = hosts.into_iter().partition(Host::is_cold);
     demand.lay_out(&mut hosts, &cold, &mut counts)?.iter().for_each(|remark| eprintln!("{remark}"));
     let cold_stores = fill_cold(&mut cold, &hosts, &mut counts)?;
+    demand.lack_of_stores(counts).iter().for_each(|warning| eprintln!("{warning}"));
     let naming = |hosts: &[Host], role| hosts.iter().filter(|host| host.roles.contains(&role)).count();
     let for_gateways = naming(&hosts, Role::Gateway);
     let for_anything = hosts.iter().filter(|host| host.roles.is_empty());
@@ -294,6 +295,20 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn each_core_that_the_rate_needs_for_storage_gets_a_store_or_the_lack_is_named() {
+        let demand = |rate| Demand { rate: Some(rate), reads: None, size: None };
+        for (hosts, rate) in [(99, 150_000), (32, 30_000), (6, 9_000), (3, 100)] {
+            let hosts = (0..hosts).map(|index| format!("h{index},cores=8").parse().unwrap()).collect();
+            let (demand, counts) = (demand(rate), Counts::default());
+            let file = plan(Arguments { hosts, demand, counts, ports: Ports::DEFAULT, cluster: None }).unwrap();
+            let planned = Counts { subscribers: Some(file.total(Role::Storage)), ..counts };
+            assert_eq!(demand.lack_of_stores(planned), None, "at {rate}");
+        }
+        let few = Counts { subscribers: Some(90), ..Counts::default() };
+        assert!(demand(150_000).lack_of_stores(few).unwrap().contains("90 storage processes"));
     }
 
     #[test]

@@ -152,12 +152,17 @@ impl Demand {
             if hosts.iter().all(|host| host.roles.is_empty()) {
                 counts.gateways.get_or_insert(hosts.len());
             }
+            if cold.is_empty() {
+                let usual = counts.processes_for(cores)[&Role::Storage];
+                let stores = at_least(usual, needs.cores(Role::Storage).min(cores as f64));
+                counts.subscribers.get_or_insert(stores.next_multiple_of(REPLICAS).min(9_999));
+            }
             return Ok(Vec::from_iter(
                 (needed > cores as f64).then(|| shortage("the cluster", cores, needed)),
             ));
         }
         let storage = supply(hosts, Role::Storage);
-        let stores = storage.hosts.max(storage.cores / 2).next_multiple_of(REPLICAS).min(9_999);
+        let stores = needs.stores(storage).next_multiple_of(REPLICAS).min(9_999);
         counts.subscribers.get_or_insert(stores + cold.len() * usual_cold_stores(cold));
         counts.shards.get_or_insert(
             needs.shards(storage).min(supply(hosts, Role::Router).hosts.div_ceil(ROUTERS_PER_SHARD)).max(1),
@@ -182,6 +187,16 @@ impl Demand {
                 "note: give writers a pool of {percent:.0}% of the gateways, which is {writers}"
             )])
             .collect())
+    }
+
+    /// What the operator should know if `counts` has too few stores beside the cold ones.
+    pub fn lack_of_stores(self, counts: Counts) -> Option<String> {
+        let (stores, needed) = (counts.subscribers?, self.needs(counts)?.cores(Role::Storage));
+        (needed > stores as f64).then(|| {
+            format!(
+                "warning: {stores} storage processes serve this rate, and it needs about {needed:.0}, since each reads on one core"
+            )
+        })
     }
 }
 
@@ -220,8 +235,14 @@ impl Needs {
         }
     }
 
+    /// A store reads on one thread, so a core that the rate needs is of use only with a store of its own. Each store costs
+    /// wake-ups, so other cores get one for every two.
+    fn stores(&self, storage: Supply) -> usize {
+        at_least(storage.hosts.max(storage.cores / 2), self.cores(Role::Storage).min(storage.cores as f64))
+    }
+
     fn shards(&self, storage: Supply) -> usize {
-        let subscribers = self.counts.subscribers.unwrap_or(storage.cores / 2) + self.cold_hosts;
+        let subscribers = self.counts.subscribers.unwrap_or(self.stores(storage)) + self.cold_hosts;
         let usual = subscribers
             .div_ceil(SUBSCRIBERS_PER_SHARD)
             .max((storage.hosts + self.cold_hosts / 2).div_ceil(STORAGE_MACHINES_PER_SHARD));
