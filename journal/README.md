@@ -230,6 +230,8 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 - [The ends of foreign keys](the-ends-of-foreign-keys.md): what `DISABLE TRIGGER ALL` turns off, and where a write asks
 - [Online builds and restores](builds-and-restores.md): what others may do between the transactions of one long job
 - [Bulk loads](bulk-loads.md): many commits under a hidden id, and one that publishes it
+- [A load that ends by itself](a-load-that-ends-by-itself.md): builders wait for slow stores, and repeat only what is lost
+- [Moves that pay](moves-that-pay.md): placement leaves a sale's ranges where they are
 - [Loads through files](loads-through-files.md): `COPY`, imports and index builds are sorted on the gateway, and their rows cross a journal compressed
 - [Sorted files](sorted-files.md): bulk rows are sorted and compressed once, and all replicas attach them at one epoch
 - [Covering indexes, and cheaper loads](covering-indexes-and-cheaper-loads.md): included columns, and one scan in place of a bucket's lookups

@@ -118,17 +118,17 @@ def bench(command, *arguments):
     return status
 
 
-def beside_storage(command: str, *arguments: str) -> int:
-    stores = hosts("storage")
-    return run(command, "--dir", DATA, f"--part={stores.index(NAME)}/{len(stores)}", *arguments) if NAME in stores else 0
+def in_parts(parts: list[str], command: str, *arguments: str) -> int:
+    return run(command, "--dir", DATA, f"--part={parts.index(NAME)}/{len(parts)}", *arguments) if NAME in parts else 0
 
 
 def restore(*arguments):
-    return beside_storage("restore", *arguments)
+    return in_parts(hosts("storage"), "restore", *arguments)
 
 
 def generate(*arguments: str) -> int:
-    return beside_storage("generate", *arguments)
+    """Gateways have nothing to do while the cluster is closed."""
+    return in_parts(list(dict.fromkeys(hosts("gateway") + hosts("storage"))), "generate", *arguments)
 
 
 def sql(statement):

@@ -299,6 +299,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A load of slightly fewer rows ran out of memory](a-load-of-slightly-fewer-rows-ran-out-of-memory.md)
 - [A load overran a disk that several processes share](a-load-overran-a-shared-disk.md)
 - [A load showed a default each row](a-load-showed-a-default-each-row.md)
+- [A load stalled on a lagging trio](a-load-stalled-on-a-lagging-trio.md)
 - [A load that failed during a move left its range stuck](a-failed-load-left-its-range-stuck.md)
 - [A load's rows share one LSN](a-loads-rows-share-one-lsn.md)
 - [A load's rows were sent out of order](a-loads-rows-are-sent-out-of-order.md)

@@ -35,6 +35,18 @@ enum Form {
 
 const _: () = assert!(size_of::<Option<Key>>() == 32);
 
+const FIRST_HASH: u64 = 0xcbf2_9ce4_8422_2325;
+
+#[inline]
+fn hash_on(hash: u64, bytes: &[u8]) -> u64 {
+    bytes.iter().fold(hash, |hash, byte| (hash ^ u64::from(*byte)).wrapping_mul(0x100_0000_01b3))
+}
+
+#[inline]
+fn bucket_of_hash(hash: u64) -> u8 {
+    ((hash ^ (hash >> 32)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
+}
+
 impl Key {
     /// The length of a key's bucket and table.
     pub const PREFIX_LENGTH: usize = 5;
@@ -50,9 +62,17 @@ impl Key {
     /// The bucket of the rows, of any table, whose first key column is encoded as `first_column`.
     /// Stored data depends on this function: FNV-1a, then a multiplication to mix it.
     pub fn bucket_for(first_column: &[u8]) -> u8 {
-        let step = |hash: u64, byte: &u8| (hash ^ u64::from(*byte)).wrapping_mul(0x100_0000_01b3);
-        let hash = first_column.iter().fold(0xcbf2_9ce4_8422_2325, step);
-        ((hash ^ (hash >> 32)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
+        bucket_of_hash(hash_on(FIRST_HASH, first_column))
+    }
+
+    /// The least two bytes that, after `beginning`, make a first column of this bucket.
+    pub fn ending_in_bucket(beginning: &[u8], bucket: u8) -> Option<u16> {
+        let hash = hash_on(FIRST_HASH, beginning);
+        (0..=u8::MAX).find_map(|high| {
+            let hash = hash_on(hash, &[high]);
+            let low = (0..256u16).find(|low| bucket_of_hash(hash_on(hash, &[*low as u8])) == bucket)?;
+            Some(u16::from(high) << 8 | low)
+        })
     }
 
     /// The same table and columns in another bucket.

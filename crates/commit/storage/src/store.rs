@@ -24,7 +24,7 @@ pub use gaps::{Gap, PageLimit};
 use crate::Config;
 use crate::change_log::ChangeLog;
 use crate::empty_ranges::EmptyRangeCache;
-use crate::engine::{Engine, Error, Result, Snapshot, Walk};
+use crate::engine::{Effort, Engine, Error, Result, Snapshot, Walk};
 use crate::fold::{bring_up_to_date, by_key, emptied};
 use crate::holds::Holds;
 use crate::index::{Batch, Index, Rows, Stamp};
@@ -383,7 +383,13 @@ impl<E: Engine> Store<E> {
         let before = self.replicas.clone();
         self.stage_assignment(topology);
         let dropped = self.held.union(self.gaps.keys()).without(&self.assigned());
-        dropped.ranges().iter().for_each(|keys| self.index.delete_range(keys));
+        for keys in dropped.ranges() {
+            // A needless deletion has the last level compacted, and files that are attached meanwhile cannot get there.
+            let first = self.index.newest().first_keys_with(keys, 1, Effort::Disk);
+            if self.index.has_entries(keys) || !first.is_ok_and(|first| first.is_empty()) {
+                self.index.delete_range(keys);
+            }
+        }
         if !dropped.ranges().is_empty() {
             self.empty_ranges.forget_all();
         }

@@ -5,22 +5,51 @@
 
 use crate::{Cost, Database, Error, Result, STORAGE_IS_SLOW};
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::future::{Either, join_all, select};
 use protocol::message::probe::{FilePiece, Finding, Question};
 use protocol::{
     Attachment, ClusterVersion, Epoch, FileId, Key, KeyRange, KeySet, Node, NodeId, REPLICAS, RangeSpec,
-    timing,
+    Time, timing,
 };
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
 const PIECE_BYTES: usize = 512 << 10;
-/// The last piece is answered only once the whole file is on the disk.
-const PIECE_TIMEOUT: Duration = Duration::from_secs(5);
-/// For how long replicas may take to make room for files, to flush attached rows, or to copy them from each other.
-const SETTLING_TIMEOUT: Duration = Duration::from_secs(30);
+/// For how long replicas may take to make room for files.
+const ROOM_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How long a builder waits for replicas.
+struct Patience {
+    /// For a sign of life from one that did not answer for the last file, and from any other.
+    with_silent: Duration,
+    with_others: Duration,
+    /// The last piece is answered only once the whole file is on the disk.
+    for_piece: Duration,
+    /// For them to flush attached rows, or to copy them from each other.
+    for_settling: Duration,
+    /// Whether it waits for the slowest to have taken in all earlier files, or only for most.
+    awaits_all: bool,
+}
+
+const BESIDE_CLIENTS: Patience = Patience {
+    with_silent: timing::JITTER,
+    with_others: timing::FAILURE_TIMEOUT,
+    for_piece: Duration::from_secs(5),
+    for_settling: Duration::from_secs(30),
+    awaits_all: false,
+};
+
+/// Its machines are full, nobody's snapshot is waiting, and a replica that is passed over has to copy the rows.
+const IN_CLOSED_CLUSTER: Patience = Patience {
+    with_silent: timing::STALL,
+    with_others: Duration::from_secs(5),
+    for_piece: Duration::from_secs(120),
+    for_settling: Duration::from_secs(90),
+    awaits_all: true,
+};
 
 enum Safety {
     Safe,
@@ -28,6 +57,7 @@ enum Safety {
     Behind,
     /// Too many have yet to copy the rows.
     NotYet,
+    /// Most have answered, and none has them.
     Lost,
 }
 
@@ -41,8 +71,7 @@ pub struct FileSender<'a> {
     silent: RefCell<BTreeSet<NodeId>>,
     /// Those that have stayed crowded for too long. They are not waited for again until they have had room.
     outwaited: RefCell<BTreeSet<NodeId>>,
-    /// How long the silent ones have to show that they are there, and how long the others have.
-    patience: (Duration, Duration),
+    patience: Patience,
 }
 
 impl<'a> FileSender<'a> {
@@ -51,13 +80,13 @@ impl<'a> FileSender<'a> {
             database,
             silent: RefCell::default(),
             outwaited: RefCell::default(),
-            patience: (timing::JITTER, timing::FAILURE_TIMEOUT),
+            patience: BESIDE_CLIENTS,
         }
     }
 
-    /// For a closed cluster. Its machines are full, nobody's snapshot is waiting, and a replica that is passed over has to copy the rows.
+    /// For a closed cluster, where a replica that answers is waited for, however slow it is.
     pub fn patient(database: &'a Database) -> FileSender<'a> {
-        FileSender { patience: (timing::STALL, timing::MAX_DELAY), ..FileSender::new(database) }
+        FileSender { patience: IN_CLOSED_CLUSTER, ..FileSender::new(database) }
     }
 
     /// Sends a packed file, all of whose rows are among `keys`, to their replicas. Fails unless most of each range's take it.
@@ -87,51 +116,92 @@ impl<'a> FileSender<'a> {
     /// the clients. None may be crowded, and most must have taken in the builder's last, which were attached at `after`.
     pub async fn await_room_for(&self, attachments: &[Attachment], after: Epoch) {
         let database = self.database;
-        let (give_up, timeout) = (database.now() + SETTLING_TIMEOUT, timing::STALL + 2 * database.distance());
+        let began = database.now();
         loop {
+            let (timeout, pause) = database.polling_since(began);
             let ranges = Vec::from_iter(attachments.iter().flat_map(|it| database.ranges_among(&it.keys)));
             let nodes = BTreeSet::from_iter(ranges.iter().flat_map(|(_, it)| it.replicas.iter().copied()));
             let nodes = Vec::from_iter(nodes.difference(&self.silent.borrow()).copied());
             let findings = nodes.iter().map(|node| database.probe(*node, after, Question::Crowded, timeout));
             let findings = join_all(findings).await;
-            let [crowded, ready] = [true, false].map(|is_crowded| {
+            let [mut crowded, ready] = [true, false].map(|is_crowded| {
                 let saying =
                     nodes.iter().zip(&findings).filter(|it| *it.1 == Some(Finding::Crowded(is_crowded)));
                 BTreeSet::from_iter(saying.map(|(node, _)| *node))
             });
+            if self.patience.awaits_all {
+                crowded.extend(nodes.iter().filter(|node| !ready.contains(node)));
+            }
             self.outwaited.borrow_mut().retain(|node| !ready.contains(node));
             if crowded.is_subset(&self.outwaited.borrow())
                 && ranges.iter().all(|(_, it)| has_most(&ready, it))
             {
                 return;
-            } else if database.now() >= give_up {
+            } else if database.now() - began >= ROOM_TIMEOUT {
                 return self.outwaited.borrow_mut().extend(crowded);
             }
-            database.sleep(timing::RETRY_INTERVAL).await;
+            database.sleep(pause).await;
         }
     }
 
-    async fn send_pieces(&self, node: NodeId, file: FileId, packed: &Bytes, checksum: u64) -> bool {
+    /// A piece may wait long for the disk. A question that needs none shows sooner whether the node is there at all.
+    async fn is_there(&self, node: NodeId) -> bool {
+        let (database, Patience { with_silent, with_others, .. }) = (self.database, &self.patience);
+        let patience = if self.silent.borrow().contains(&node) { with_silent } else { with_others };
+        let room = database.probe(node, Epoch(0), Question::Room, *patience + 2 * database.distance()).await;
+        match room {
+            Some(_) => self.silent.borrow_mut().remove(&node),
+            None => self.silent.borrow_mut().insert(node),
+        };
+        room.is_some()
+    }
+
+    async fn send_piece(&self, node: NodeId, piece: FilePiece) -> bool {
         let database = self.database;
-        // A piece may wait long for the disk. A question that needs none shows sooner whether the node is there at all.
-        let patience = if self.silent.borrow().contains(&node) { self.patience.0 } else { self.patience.1 };
-        if database.probe(node, Epoch(0), Question::Room, patience + 2 * database.distance()).await.is_none()
-        {
-            self.silent.borrow_mut().insert(node);
+        let taken = database.probe(node, Epoch(0), Question::TakeFile(piece), self.patience.for_piece);
+        let gone = async {
+            loop {
+                database.sleep(BESIDE_CLIENTS.for_piece).await;
+                if !self.is_there(node).await {
+                    return;
+                }
+            }
+        };
+        matches!(select(pin!(taken), pin!(gone)).await, Either::Left((Some(Finding::Received), _)))
+    }
+
+    async fn send_pieces(&self, node: NodeId, file: FileId, packed: &Bytes, checksum: u64) -> bool {
+        if !self.is_there(node).await {
             return false;
         }
-        self.silent.borrow_mut().remove(&node);
         for start in (0..packed.len()).step_by(PIECE_BYTES) {
             let end = packed.len().min(start + PIECE_BYTES);
             let checksum = (end == packed.len()).then_some(checksum);
             let piece = FilePiece { file, offset: start as u64, bytes: packed.slice(start..end), checksum };
-            if database.probe(node, Epoch(0), Question::TakeFile(piece), PIECE_TIMEOUT).await
-                != Some(Finding::Received)
-            {
+            if !self.send_piece(node, piece).await {
                 return false;
             }
         }
         true
+    }
+
+    /// [`Database::is_attached_safely`], with this sender's patience.
+    pub async fn is_attached_safely(&self, keys: &KeyRange, epoch: Epoch) -> Result<bool> {
+        let database = self.database;
+        // Whoever joins a range after this has to copy the rows before it counts.
+        database.present_topology_version().await?;
+        let began = database.now();
+        loop {
+            let (timeout, pause) = database.polling_since(began);
+            match database.safety(keys, epoch, timeout).await {
+                Safety::Safe => return Ok(true),
+                Safety::Behind | Safety::NotYet if database.now() - began < self.patience.for_settling => {
+                    database.sleep(pause).await
+                }
+                Safety::Behind => return Err(STORAGE_IS_SLOW),
+                Safety::NotYet | Safety::Lost => return Ok(false),
+            }
+        }
     }
 }
 
@@ -144,27 +214,21 @@ impl Database {
     /// Waits until the `keys` that were attached by `epoch` would outlast the loss of any machine. False if they must be attached again.
     /// After an error it may be asked once more.
     pub async fn is_attached_safely(&self, keys: &KeyRange, epoch: Epoch) -> Result<bool> {
-        // Whoever joins a range after this has to copy the rows before it counts.
-        self.present_topology_version().await?;
-        let give_up = self.now() + SETTLING_TIMEOUT;
-        loop {
-            match self.safety(keys, epoch).await {
-                Safety::Safe => return Ok(true),
-                Safety::Behind | Safety::NotYet if self.now() < give_up => {
-                    self.sleep(timing::RETRY_INTERVAL).await
-                }
-                Safety::Behind => return Err(STORAGE_IS_SLOW),
-                Safety::NotYet | Safety::Lost => return Ok(false),
-            }
-        }
+        FileSender::new(self).is_attached_safely(keys, epoch).await
+    }
+
+    /// How long to wait for an answer, and then until the next question. Both grow with the wait, since a slow store may
+    /// have a hundred builders asking.
+    fn polling_since(&self, began: Time) -> (Duration, Duration) {
+        let waited = self.now() - began;
+        let timeout = (waited / 2).clamp(timing::STALL, timing::MAX_DELAY) + 2 * self.distance();
+        (timeout, (waited / 8).clamp(timing::RETRY_INTERVAL, timing::FAILURE_TIMEOUT))
     }
 
     /// Those that are joining count too, since one may take the place of a replica before it has got to `epoch`.
-    async fn safety(&self, keys: &KeyRange, epoch: Epoch) -> Safety {
+    async fn safety(&self, keys: &KeyRange, epoch: Epoch, timeout: Duration) -> Safety {
         for (keys, range) in self.ranges_among(keys) {
-            let ask = |node| {
-                self.probe(node, epoch, Question::Holds(keys.clone()), timing::STALL + 2 * self.distance())
-            };
+            let ask = |node| self.probe(node, epoch, Question::Holds(keys.clone()), timeout);
             let holds = |finding: &Option<Finding>| match finding {
                 Some(Finding::Durable(held)) => KeySet::from_iter(held.clone()).covers(&keys),
                 _ => false,
@@ -172,7 +236,8 @@ impl Database {
             let findings = join_all(range.all_replicas().map(ask)).await;
             let lacking = findings.iter().filter(|finding| !holds(finding)).count();
             let silent = findings.iter().filter(|finding| finding.is_none()).count();
-            if lacking == findings.len() && silent == 0 {
+            let answering = range.all_replicas().zip(&findings).filter_map(|(node, it)| it.as_ref().map(|_| node));
+            if lacking == findings.len() && has_most(&answering.collect(), &range) {
                 return Safety::Lost;
             } else if lacking > usize::from(range.replicas.len() >= REPLICAS) {
                 return if lacking == silent { Safety::Behind } else { Safety::NotYet };

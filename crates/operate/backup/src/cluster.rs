@@ -101,13 +101,18 @@ impl Cluster {
 
 /// Repeats `step`, which must be safe to repeat, while it fails for a reason that may pass.
 /// "Snapshot too old" is one: a new checker says it to every transaction that began before it.
-pub async fn persist<T>(
+pub async fn persist<T>(database: &Database, step: impl AsyncFnMut() -> transaction::Result<T>) -> Result<T> {
+    persist_for(TIMEOUT, database, step).await
+}
+
+pub(crate) async fn persist_for<T>(
+    timeout: Duration,
     database: &Database,
     mut step: impl AsyncFnMut() -> transaction::Result<T>,
 ) -> Result<T> {
     // The first turn sets the clock.
     database.sleep(Duration::ZERO).await;
-    let give_up = database.now() + TIMEOUT;
+    let give_up = database.now() + timeout;
     loop {
         match step().await {
             Err(error) if is_final(&error) => return Err(error.into()),

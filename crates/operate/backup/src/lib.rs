@@ -31,7 +31,7 @@ pub use follow::{Following, follow};
 pub use format::{Beginning, Manifest, Mark, Rows};
 pub use legacy::{LegacyBackup, Release};
 pub use lookout::Lookout;
-pub use restore::{Batch, Filler, Filling, HoldsData, awaits_closing, generate, restore};
+pub use restore::{Batch, Filler, Filling, HoldsData, SPAN_BYTES, awaits_closing, generate, restore};
 pub use series::{Deleted, Series};
 pub use share::Share;
 pub use snapshot::{Snapshot, Until};

@@ -15,18 +15,18 @@ mod files;
 mod generate;
 
 pub(crate) use files::Source;
-pub use generate::{Filler, Filling, awaits_closing, generate};
+pub use generate::{Filler, Filling, SPAN_BYTES, awaits_closing, generate};
 
 use crate::archive::{Archive, Store};
-use crate::cluster::{Cluster, TIMEOUT, persist};
+use crate::cluster::{Cluster, persist};
 use crate::format::Rows;
 use crate::share::{Share, bucket_at};
 use crate::snapshot::Snapshot;
 use crate::standby::replace_standing;
-use crate::take::{POLL_INTERVAL, keys_of};
+use crate::take::{POLL_INTERVAL, keys_of, mark};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use files::{Builder, bytes_of};
+use files::{Builder, REPLICAS_TIME, bytes_of, settle};
 use futures_util::future::try_join_all;
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell, Columns};
@@ -164,12 +164,18 @@ async fn load_span<S: Source>(
 ) -> Result<()> {
     let (bucket, end, mut last_progress) = (span.keys.start.bucket(), span.keys.end.clone(), None);
     loop {
-        let look = async || Cursor::read(&database.begin(Isolation::Snapshot), span).await;
-        let Some(cursor) = persist(database, look).await?.filter(|it| it.next < end) else { return Ok(()) };
+        let Some(cursor) = Cursor::look(database, span).await?.filter(|it| it.next < end) else { return Ok(()) };
+        if let Some(attachment) = cursor.attachment() {
+            let epoch = persist(database, async || mark(database).await).await?.epoch;
+            settle(database, span, &attachment, epoch).await?;
+            if Cursor::look(database, span).await?.as_ref() != Some(&cursor) {
+                continue;
+            }
+        }
         last_progress.take_if(|(next, _)| *next != cursor.next);
         let &mut (_, since) = last_progress.get_or_insert((cursor.next.clone(), database.now()));
         ensure!(
-            database.now() - since < TIMEOUT,
+            database.now() - since < REPLICAS_TIME,
             "too few replicas take or keep the rows of bucket {bucket}"
         );
 
@@ -179,7 +185,7 @@ async fn load_span<S: Source>(
         ensure!(!is_marked, "at that moment the cluster of the backup was itself being restored");
         let is_done = match builder {
             Some(builder) if cursor.claim.is_some() || bytes_of(&run) >= builder.least_bytes => {
-                builder.load(database, span, cursor.next, run, &mut source).await?
+                builder.load(database, span, cursor, run, &mut source).await?
             }
             None if cursor.claim.is_some() => {
                 bail!("it cannot go on while the cluster has a replication slot")
@@ -287,9 +293,17 @@ impl Cursor {
             .map(Cursor::from_row))
     }
 
+    async fn look(database: &Database, span: &Span) -> Result<Option<Cursor>> {
+        persist(database, async || Cursor::read(&database.begin(Isolation::Snapshot), span).await).await
+    }
+
+    /// Any cell after a claim is ignored when the row is read.
+    fn cells(&self) -> impl Iterator<Item = Cell<'_>> {
+        [&self.next].into_iter().chain(&self.claim).map(|key| Cell::Bytes(key))
+    }
+
     fn write(&self, transaction: &Transaction, span: &Span) -> transaction::Result<()> {
-        let cells = [&self.next].into_iter().chain(&self.claim).map(|key| Cell::Bytes(key));
-        transaction.put(span.cursor.clone(), row::from_cells(cells))
+        transaction.put(span.cursor.clone(), row::from_cells(self.cells()))
     }
 }
 

@@ -8,20 +8,20 @@
 use crate::own_session::{self, Loader};
 use crate::schema::{Schema, living_catalog, plain};
 use anyhow::{Context, Result, ensure};
-use backup::{Cluster, Filler, Filling, Rows};
+use backup::{Cluster, Filler, Filling, Rows, SPAN_BYTES};
 use bytes::Bytes;
 use planner::bind::Binder;
 use planner::plan::Layout;
-use protocol::{BUCKETS, Key};
+use protocol::{BUCKETS, Key, TableId};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::rc::Rc;
 use types::{Value, parse_text};
 
-/// About how many bytes of rows make one span, which is several seconds of work.
-const SPAN_BYTES: i64 = 384 << 20;
 /// A row takes as long to make as if it had so many bytes more.
-const ROW_BYTES: i64 = 100;
+const ROW_BYTES: u64 = 100;
+/// A smaller table shares a span with the one before it.
+const LEAST_SPAN_BYTES: u64 = SPAN_BYTES / 16;
 
 /// The rows of one table, which are numbered from 0.
 pub trait Generator: Sync {
@@ -109,13 +109,18 @@ impl Filler for Generated<'_> {
         let makers = self.makers()?;
         let mut starts = vec![makers.first().context("there are no rows")?.first_key()];
         for maker in makers {
-            let (key, row) = maker.stored(0, true, &mut String::new(), &mut Vec::new())?;
-            let bytes =
-                maker.generator.rows() / BUCKETS as i64 * (ROW_BYTES + (key.len() + row.len()) as i64);
-            let spans = (bytes / SPAN_BYTES + 1).min(maker.places());
+            let bytes = (maker.bytes()? + ROW_BYTES * maker.generator.rows() as u64) / BUCKETS as u64;
+            let spans = ((bytes / SPAN_BYTES + 1) as i64).min(maker.places());
+            if bytes >= LEAST_SPAN_BYTES && maker.first_key() > starts[0] {
+                starts.push(maker.first_key());
+            }
             starts.extend((1..spans).map(|span| maker.key_at(maker.places() / spans * span, 0)));
         }
         Ok(starts)
+    }
+
+    fn table_bytes(&self) -> Result<Vec<(TableId, u64)>> {
+        self.makers()?.iter().map(|maker| Ok((maker.first_key().first_table(), maker.bytes()?))).collect()
     }
 
     fn rows_from(&self, start: &Key) -> Result<Filling<'_>> {
@@ -135,6 +140,13 @@ impl Filler for Generated<'_> {
 impl<'a> Maker<'a> {
     fn first_key(&self) -> Key {
         Key::new(0, self.layout.indexes[self.index].storage, &[])
+    }
+
+    /// Of all its keys and rows, by those of the last.
+    fn bytes(&self) -> Result<u64> {
+        let rows = self.generator.rows();
+        let (key, row) = self.stored(rows - 1, true, &mut String::new(), &mut Vec::new())?;
+        Ok(rows as u64 * (key.len() + row.len()) as u64)
     }
 
     fn is_by_id(&self) -> bool {
@@ -203,11 +215,9 @@ impl<'a> Maker<'a> {
         let Some(least) = self.generator.least_id(number) else { return Ok(number) };
         encoded.clear();
         self.layout.indexes[0].encode(0, &Value::Int(least), encoded);
-        let leads_there = |low: &u16| {
-            *encoded.last_chunk_mut().expect("the id is at least 2¹⁶") = low.to_be_bytes();
-            Key::bucket_for(encoded) == number as u8
-        };
-        Ok(least + i64::from((0..=u16::MAX).find(leads_there).context("no id leads to the row's bucket")?))
+        let (beginning, _) = encoded.split_last_chunk::<2>().expect("the id is at least 2¹⁶");
+        let low = Key::ending_in_bucket(beginning, number as u8).context("no id leads to the row's bucket")?;
+        Ok(least + i64::from(low))
     }
 
     /// What a row puts in the index.

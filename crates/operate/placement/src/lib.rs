@@ -24,6 +24,7 @@ mod zones;
 
 pub use groups::{checkers_for, partitions_for, spares};
 pub use node::Placement;
+pub use ranges::first_cold_table;
 
 use protocol::{BUCKETS, NodeId, ROUTERS_PER_SHARD, Role, Topology, timing};
 use std::time::Duration;

@@ -6,7 +6,8 @@
 //! In a cluster with tiers, each is balanced by itself, and only a repair or a full disk may use the other.
 //!
 //! Measurements waver while storage is busy, and copies make it busier. So a copy has to be earned by an imbalance that
-//! has lasted, in proportion to its size. Otherwise each round's copies would call for the next.
+//! has lasted, in proportion to its size. That takes longer while a tier is being read, since a copy arrives cold.
+//! Otherwise each round's copies would call for the next.
 
 mod bulk;
 mod draft;
@@ -15,6 +16,8 @@ mod repair;
 mod tables;
 mod tidy;
 mod tiers;
+
+pub use tables::first_cold_table;
 
 use crate::Config;
 use crate::node::Steps;
@@ -50,6 +53,8 @@ struct HotSpell {
     rounds: u32,
     /// The size of the ranges that have been moved off the node in those rounds.
     moved_bytes: f64,
+    /// What it has served in those rounds beyond the most that is not hot.
+    excess_reads: f64,
 }
 
 impl History {

@@ -14,6 +14,8 @@ use std::time::Duration;
 const MOST_UNFLUSHED: Duration = Duration::from_secs(120);
 /// For this many rounds after a storage node has lost its last range, gateways may yet ask it to hold their snapshots.
 const ROUNDS_FOR_READERS: u32 = 3;
+/// Gateways send a congested store less, so it is so only every other moment.
+const ROUNDS_OF_CONGESTION: u32 = 3;
 
 enum Word {
     Report { ready: bool, leader: bool, epoch: Option<Epoch> },
@@ -30,8 +32,8 @@ struct Contact {
     process_nonce: Option<u64>,
     /// Its last [`Report::CRASHES`]. Only its supervisor can tell a crash from a planned restart.
     crashes: u64,
-    /// A store has said in this round that reads keep waiting for it.
-    is_congested: bool,
+    /// For so many more rounds it counts as congested, because it has said that reads keep waiting for it.
+    congested_rounds: u32,
     /// It answers, but its disk does not.
     disk_hangs: bool,
     /// How long its log's syncs have lately taken, in microseconds.
@@ -87,7 +89,9 @@ impl Survey {
     /// To be called after a plan, and not before the next round's questions. A node that is so hot
     /// that it always answers late is then still heard, a round behind.
     pub fn forget_answers(&mut self) {
-        self.contacts.values_mut().for_each(|contact| (contact.word, contact.is_congested) = (None, false));
+        for contact in self.contacts.values_mut() {
+            (contact.word, contact.congested_rounds) = (None, contact.congested_rounds.saturating_sub(1));
+        }
     }
 
     /// For when the host gains or loses the lead. A follower asks storage other questions, and may miss topologies.
@@ -128,11 +132,11 @@ impl Survey {
     }
 
     pub fn hear_of_congestion(&mut self, node: NodeId) {
-        self.contacts.get_mut(&node).into_iter().for_each(|contact| contact.is_congested = true);
+        self.contacts.get_mut(&node).into_iter().for_each(|contact| contact.congested_rounds = ROUNDS_OF_CONGESTION);
     }
 
     pub fn is_congested(&self, node: NodeId) -> bool {
-        self.contacts.get(&node).is_some_and(|contact| contact.is_congested)
+        self.contacts.get(&node).is_some_and(|contact| contact.congested_rounds > 0)
     }
 
     /// Returns whether the round can be trusted. If most machines are silent, the fault is likelier

@@ -42,8 +42,9 @@ const WALLETS: Statement =
 const PAID_ORDERS: Statement = "SELECT order_id, account_id, event_id, quantity, total FROM orders \
     WHERE order_id BETWEEN $1 AND $2 AND status = 'paid'";
 const COUNT_BY_ID: Statement = "SELECT count(*) FROM orders WHERE order_id BETWEEN $1 AND $2";
-/// Their events have negative ids.
-const COUNT_PAST: Statement = "SELECT count(*) FROM orders WHERE order_id BETWEEN $1 AND $2 AND event_id < 0";
+/// All, and those of past years, whose events have negative ids. Each pass over terabytes takes a minute.
+const COUNT_ALL_AND_PAST: Statement =
+    "SELECT count(*), count(*) FILTER (WHERE event_id < 0) FROM orders WHERE order_id BETWEEN $1 AND $2";
 /// An index answers this.
 const COUNT_BY_ACCOUNT: Statement = "SELECT count(*) FROM orders WHERE account_id BETWEEN $1 AND $2";
 const SEATS: Statement = "SELECT order_id, count(*) FROM seats WHERE event_id = $1 GROUP BY order_id";
@@ -155,8 +156,9 @@ impl Books {
                     books.seats.book(event, weight(order), quantity);
                 };
                 connection.execute(PAID_ORDERS, &[*ids.start(), *ids.end()], each).await?;
-                books.findings.orders = count(connection, COUNT_BY_ID, ids).await? as u64;
-                books.findings.past_orders = count(connection, COUNT_PAST, ids).await? as u64;
+                let Findings { orders, past_orders, .. } = &mut books.findings;
+                let each = |row: Row| [*orders, *past_orders] = integers(row).map(|count| count as u64);
+                connection.execute(COUNT_ALL_AND_PAST, &[*ids.start(), *ids.end()], each).await?;
             }
             Piece::Seats(event) => {
                 let each = |row: Row| {

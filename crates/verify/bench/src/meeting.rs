@@ -171,7 +171,8 @@ impl<'a> Meeting<'a> {
                 bail!("part {part} gave up: {reason}");
             }
             ensure!(Instant::now() < deadline, "part {part} is MISSING: it was not heard from in time");
-            tokio::time::sleep(POLL_INTERVAL).await;
+            // The chair may wait for minutes. If it asked more often, audits and `verify` would yield to it as to a sale.
+            tokio::time::sleep(POLL_INTERVAL * if self.is_chair() { 4 } else { 1 }).await;
         }
     }
 

@@ -3,12 +3,15 @@
 //! Each file takes two transactions. The first [attaches](Attachment) it, and leaves a *claim* in the span's cursor. The second
 //! moves the cursor, once the rows are safe, and only if no other run has made a claim since.
 //!
+//! To attach keys again costs each replica a compaction, so a slow one would fall ever further behind. A run that finds
+//! a claim therefore waits for those rows, whoever attached them, and replaces them only if they are lost.
+//!
 //! Invariant: nothing is attached before the cursor, and all the rows there would outlast the loss of any machine.
 
 use super::{Cursor, RUN_BYTES, Span, is_restored};
-use crate::cluster::persist;
+use crate::cluster::{persist, persist_for};
 use crate::format::Rows;
-use crate::take::{POLL_INTERVAL, mark};
+use crate::take::mark;
 use anyhow::Result;
 use bytes::Bytes;
 use protocol::{Attachment, Epoch, Key, KeyRange, Node};
@@ -16,8 +19,8 @@ use std::time::Duration;
 use storage::engine::{self, SortedFile};
 use transaction::{Database, Error, FileSender, Isolation};
 
-/// For how long a run that has been overtaken waits for its rival, who may have died.
-const RIVALS_TIME: Duration = Duration::from_secs(30);
+/// A span's replicas may take this long over one file. Each may have a hundred others to take in first.
+pub(super) const REPLICAS_TIME: Duration = Duration::from_secs(300);
 
 /// The rows of some keys of one bucket, in order. It gives the same rows whenever it is opened.
 pub(crate) trait Source {
@@ -36,21 +39,25 @@ pub(crate) struct Builder<F> {
 
 impl<F: SortedFile> Builder<F> {
     /// Loads the rest of a span from `cursor` on, whose rows are `run` and then the source's. Returns false if it has to be
-    /// tried again, from wherever the cursor then is.
+    /// tried again, from wherever the cursor then is. The claim there must be empty, or be that of a file which is lost.
     pub async fn load(
         &self,
         database: &Database,
         span: &Span,
-        mut cursor: Key,
+        mut cursor: Cursor,
         mut run: Rows,
         source: &mut impl Source,
     ) -> Result<bool> {
         let (end, sender) = (span.keys.end.clone(), FileSender::patient(database));
-        while cursor < end {
-            let start = cursor.clone().max(Key::unfinished_restore().successor());
+        while cursor.next < end {
+            let start = cursor.next.clone().max(Key::unfinished_restore().successor());
             let limit = database.topology().ranges.get(&start).0.end.clone().min(end.clone());
             let (keys, packed) =
                 self.build(database, KeyRange { start, end: limit }, &mut run, source).await?;
+            // A file that is never attached takes room at its replicas for minutes.
+            if !Cursor::look(database, span).await?.is_some_and(|now| now.is_open_to(&cursor)) {
+                return Ok(false);
+            }
             let attachment = match packed {
                 Some(packed) => match sender.send(&keys, &packed).await {
                     Err(Error::Unavailable(_)) => return Ok(false),
@@ -58,12 +65,12 @@ impl<F: SortedFile> Builder<F> {
                 },
                 None => Attachment { keys: keys.clone(), file: None },
             };
+            sender.await_room_for(std::slice::from_ref(&attachment), Epoch(0)).await;
             let Some(epoch) = attach(database, span, &cursor, &attachment).await? else { return Ok(false) };
-            let is_safe = persist(database, async || database.is_attached_safely(&keys, epoch).await).await?;
-            if !is_safe || !advance(database, span, &attachment).await? {
-                return give_way(database, span, &cursor, &attachment).await.map(|()| false);
+            if !settle(database, span, &attachment, epoch).await? {
+                return Ok(false);
             }
-            cursor = keys.end;
+            cursor = Cursor::at(&keys.end);
         }
         Ok(true)
     }
@@ -103,21 +110,33 @@ pub(super) fn bytes_of(rows: &[(Key, Bytes)]) -> usize {
     rows.iter().map(|(key, row)| key.len() + row.len()).sum()
 }
 
-/// Returns an epoch by which it was attached. `None` if the cursor is no longer at `next`.
+impl Cursor {
+    /// The one that it claims.
+    pub(super) fn attachment(&self) -> Option<Attachment> {
+        Attachment::named_by(self.claim.as_ref()?)
+    }
+
+    /// Whether a run that has `seen` the cursor may attach a file, because no other has since.
+    fn is_open_to(&self, seen: &Cursor) -> bool {
+        self.next == seen.next && (self.claim == seen.claim || self.attachment().is_none())
+    }
+}
+
+/// Returns an epoch by which it was attached. `None` if another run has got further than the cursor that was `seen`.
 pub(super) async fn attach(
     database: &Database,
     span: &Span,
-    next: &Key,
+    seen: &Cursor,
     attachment: &Attachment,
 ) -> Result<Option<Epoch>> {
-    let claimed = Cursor { next: next.clone(), claim: Some(attachment.key()) };
+    let claimed = Cursor { next: seen.next.clone(), claim: Some(attachment.key()) };
     let commit = async || {
         let transaction = database.begin(Isolation::Snapshot);
         transaction.expect_writes();
         match Cursor::read(&transaction, span).await? {
             // We did not hear the outcome of that commit. A second would find the file gone.
             Some(cursor) if cursor == claimed => return Ok(Some(mark(database).await?.epoch)),
-            Some(cursor) if cursor.next == *next => {}
+            Some(cursor) if cursor.is_open_to(seen) => {}
             _ => return Ok(None),
         }
         transaction.delete(attachment.key())?;
@@ -142,16 +161,13 @@ pub(super) async fn advance(database: &Database, span: &Span, attachment: &Attac
     persist(database, commit).await
 }
 
-/// Waits while another run has the last claim at `next`. To attach again would spoil that claim, and so on in turn for ever.
-async fn give_way(database: &Database, span: &Span, next: &Key, own: &Attachment) -> Result<()> {
-    let (until, own) = (database.now() + RIVALS_TIME, Some(own.key()));
-    let look = async || Cursor::read(&database.begin(Isolation::Snapshot), span).await;
-    while database.now() < until
-        && persist(database, look).await?.is_some_and(|it| it.next == *next && it.claim != own)
-    {
-        database.sleep(POLL_INTERVAL).await;
-    }
-    Ok(())
+/// Waits until the rows that were attached by `epoch` are safe, and moves the cursor past them. False if they are lost or
+/// the claim has gone.
+pub(super) async fn settle(database: &Database, span: &Span, attachment: &Attachment, epoch: Epoch) -> Result<bool> {
+    let sender = FileSender::patient(database);
+    let ask = async || sender.is_attached_safely(&attachment.keys, epoch).await;
+    let is_safe = persist_for(REPLICAS_TIME, database, ask).await?;
+    Ok(is_safe && advance(database, span, attachment).await?)
 }
 
 #[cfg(test)]

@@ -1,24 +1,45 @@
 //! Fills empty tables with rows that are made up, in a closed cluster, as a restore would.
 //!
-//! Each bucket is divided into spans, so any number of machines can work at once. A part loads its own spans from the first,
-//! and then those of the next part from the last. So a slow part is helped, and a lost one is made up for.
+//! Each bucket is divided into spans of about one file, so any number of machines can work at once. They are dealt to the
+//! parts in turn, so that each part's lie in all buckets, and all stores fill at one pace. A part that has done its own
+//! takes those that others have yet to begin. One that has been begun is taken over only once its builder is silent.
 
-use super::files::bytes_of;
-use super::{BUILDER, Cursor, Marker, Source, Span, UNFINISHED, load_span, open_cluster, takes_files};
+use super::files::{Builder, bytes_of};
+use super::{
+    BUILDER, Cursor, Marker, REQUIRED, Source, Span, UNFINISHED, load_span, open_cluster, takes_files,
+};
 use crate::cluster::{Cluster, TIMEOUT, persist};
 use crate::format::Rows;
+use crate::share::position_of;
+use crate::switch::change_topology;
 use crate::take::keys_of;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::future::try_join_all;
-use protocol::{Epoch, Key, KeyRange, timing};
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use futures_util::lock::{Mutex as Turn, MutexGuard};
+use protocol::row::{self, Cell};
+use protocol::{BUCKETS, Epoch, Key, KeyRange, Node, TableId, Tier, TierEdges, Topology, timing};
+use std::collections::VecDeque;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+use storage::rocks::RocksFile;
 use transaction::{Database, Isolation, Reading};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// Spans that one thread has under way, so that it builds a file while others are attached.
-const SPANS_PER_THREAD: usize = 3;
-/// A part that has not moved a cursor for this long, or has not closed the cluster, is taken to be lost.
+/// About how many bytes of rows make one span, which is a few seconds of work.
+pub const SPAN_BYTES: u64 = 128 << 20;
+/// A store takes in only a few files a second, whatever their size. So a span is one file.
+const SPANS_BUILDER: Builder<RocksFile> = Builder { most_bytes: 2 * SPAN_BYTES as usize, ..BUILDER };
+/// Spans that one thread has under way, so that it builds a file while others are sent and attached.
+const SPANS_PER_THREAD: usize = 4;
+/// Each part helps so many others.
+const HELPED_PARTS: usize = 16;
+/// Builders share their machines with the stores that they wait for. This gives them no more than compaction has.
+const NICENESS: i32 = 10;
+/// How often a builder shows that it is still at work on a span.
+const HEARTBEAT: Duration = Duration::from_secs(5);
+/// A part that has not done so for this long, or has not closed the cluster, is taken to be lost.
 const PATIENCE: Duration = Duration::from_secs(20);
 /// A thousand parts may be waiting, all for the same rows.
 const POLL_INTERVAL: Duration = timing::RENEWAL_INTERVAL;
@@ -31,6 +52,8 @@ pub trait Filler: Sync {
     fn identity(&self) -> u64;
     /// Rising keys of bucket 0, which divide every bucket's rows into even spans. No row comes before the first.
     fn span_starts(&self) -> Result<Vec<Key>>;
+    /// About how large each table and index will be, in the order of their ids.
+    fn table_bytes(&self) -> Result<Vec<(TableId, u64)>>;
     /// The rows of a bucket from this key on, in order.
     fn rows_from(&self, start: &Key) -> Result<Filling<'_>>;
 }
@@ -39,6 +62,8 @@ struct Filled<'a> {
     filling: Filling<'a>,
     /// The keys that may still come.
     rest: KeyRange,
+    /// Held until the last row has been made. If a thread's files were built side by side, they would also wait together.
+    turn: Option<MutexGuard<'a, ()>>,
 }
 
 impl Source for Filled<'_> {
@@ -52,6 +77,7 @@ impl Source for Filled<'_> {
             bytes += bytes_of(std::slice::from_ref(&row));
             run.push(row);
         }
+        self.turn.take_if(|_| run.is_empty());
         Ok((!run.is_empty()).then_some(run))
     }
 }
@@ -60,7 +86,7 @@ impl Source for Filled<'_> {
 pub fn awaits_closing(cluster: &Cluster, part: usize) -> Result<bool> {
     let patience = (PATIENCE * part as u32).min(TIMEOUT);
     cluster.visit(async |database| {
-        let began = std::time::Instant::now();
+        let began = Instant::now();
         while persist(database, async || Marker::read(&database.begin(Isolation::Snapshot)).await)
             .await?
             .is_none()
@@ -76,48 +102,42 @@ pub fn awaits_closing(cluster: &Cluster, part: usize) -> Result<bool> {
 
 /// Does the work of one of several `parts`. The first two return only once all are done and the cluster is open again.
 pub fn generate(cluster: &Cluster, filler: &dyn Filler, part: usize, parts: usize) -> Result<()> {
-    let (marker, spans) = (Marker { backup: filler.identity(), epoch: Epoch(0) }, spans_of(filler)?);
-    cluster.visit(async |database| marker.close_spans(database, &spans).await)?;
-    let opens = part < 2;
-    let builder = takes_files(cluster)?.then_some(&BUILDER);
-    let mut wanted = share_of(&spans, part, parts);
-    wanted.extend(share_of(&spans, (part + 1) % parts, parts).into_iter().rev().filter(|_| parts > 1));
-    let load = async |database: &Database, span: &Span| {
-        let open = async |rest: KeyRange| Ok(Filled { filling: filler.rows_from(&rest.start)?, rest });
-        load_span(database, span, open, builder).await.context(UNFINISHED)
-    };
-
-    for_each(cluster, &wanted, async |database, span| {
-        match take(database, span, builder.is_some()).await? {
-            true => load(database, span).await,
-            false => Ok(()),
-        }
-    })?;
-    // What is left is in other hands, or was begun by an earlier run. Those who wait for the end look after all of it.
-    let watched = if opens { Vec::from_iter(&spans) } else { wanted };
-    let (began, cursors) =
-        (std::time::Instant::now(), Vec::from_iter(watched.iter().map(|it| it.cursor.clone())));
-    let rows = cluster.visit(async |database| {
-        persist(database, async || {
-            database.begin(Isolation::Snapshot).get(&cursors, Reading::Untracked).await
-        })
-        .await
-    })?;
-    let mut begun = Vec::from_iter(
-        watched.into_iter().zip(rows).filter_map(|(span, row)| Some((span, Cursor::from_row(&row?).next))),
-    );
-    begun.retain(|(span, next)| *next < span.keys.end);
-    for_each(cluster, &begun, async |database, (span, next)| {
-        let (mut last, mut since) = (next.clone(), began);
-        while let Some(next) = progress(database, span).await? {
-            if next != last {
-                (last, since) = (next, std::time::Instant::now());
-            } else if parts == 1 || since.elapsed() >= PATIENCE {
-                return load(database, span).await;
-            }
-            database.sleep(POLL_INTERVAL).await;
+    let starts = filler.span_starts()?;
+    // Cursors mean something else among other spans.
+    let backup = starts.iter().fold(filler.identity(), |seed, key| xxh3_64_with_seed(key, seed));
+    let first_cold = placement::first_cold_table(&cluster.topology, &filler.table_bytes()?);
+    let (spans, opens) = (spans_of(&starts, first_cold), part < 2);
+    cluster.visit(async |database| {
+        Marker { backup, epoch: Epoch(0) }.close_spans(database, &spans).await?;
+        // The small tables' ranges then move while they are empty, and their files go straight to the hot machines.
+        if let Some(edge) = first_cold.filter(|_| opens) {
+            let edit = |topology: &mut Topology| {
+                if topology.tier_edges.0 == [TableId::FIRST_FOR_USERS] {
+                    topology.tier_edges = TierEdges(vec![edge]);
+                }
+            };
+            change_topology(database, edit).await?;
         }
         Ok(())
+    })?;
+    let of_parts = |is_wanted: &dyn Fn(usize) -> bool| {
+        let wanted = spans.iter().enumerate().filter(|(place, _)| is_wanted(owner_of(*place, parts)));
+        Vec::from_iter(wanted.map(|(_, span)| Offer::untouched(span)))
+    };
+    let work = Work {
+        filler,
+        builder: takes_files(cluster)?.then_some(&SPANS_BUILDER),
+        queue: Mutex::new(of_parts(&|owner| owner == part).into()),
+        is_over: AtomicBool::new(false),
+    };
+    // Neighbours tend to be machines of one size, so those that it helps lie far apart.
+    let stride = parts.div_ceil(HELPED_PARTS);
+    let watched = of_parts(&|owner| opens || ((owner + parts - part) % parts).is_multiple_of(stride));
+    std::thread::scope(|scope| {
+        let builders = scope.spawn(|| cluster.on_threads(spans.len(), async |it| work.build(it).await));
+        let watch = cluster.visit(async |it| work.watch(it, watched, part, cluster.threads).await);
+        work.is_over.store(true, Ordering::Relaxed);
+        builders.join().expect("a builder panicked").and(watch)
     })?;
     cluster.visit(async |database| {
         while opens && !open_cluster(database, &spans).await? {
@@ -127,61 +147,189 @@ pub fn generate(cluster: &Cluster, filler: &dyn Filler, part: usize, parts: usiz
     })
 }
 
-/// In the order of their keys, so that a part has few stores to talk to.
-fn spans_of(filler: &dyn Filler) -> Result<Vec<Span>> {
-    let starts = filler.span_starts()?;
-    let of_bucket = |bucket: u8| {
-        let ends = starts[1..].iter().map(move |key| key.in_bucket(bucket)).chain([keys_of(bucket).end]);
-        (0u32..).zip(starts.iter().zip(ends)).map(move |(number, (start, end))| {
-            Span::new(KeyRange { start: start.in_bucket(bucket), end }, &number.to_be_bytes())
-        })
+/// In the order in which to load them: a span of every bucket, and then another. All tables grow throughout, so placement
+/// takes no large one for small. The hot ones come once their ranges have had time to move, and leave time to warm the stores.
+fn spans_of(starts: &[Key], first_cold: Option<TableId>) -> Vec<Span> {
+    let mut order = Vec::from_iter((0..starts.len()).flat_map(|it| (0..=u8::MAX).map(move |bucket| (it, bucket))));
+    order.sort_by_key(|&(number, bucket)| {
+        let is_hot = first_cold.is_some_and(|edge| starts[number].first_table() < edge);
+        (if is_hot { usize::MAX / 2 + 2 } else { number.reverse_bits() }, number, position_of(bucket))
+    });
+    let span = |(number, bucket): (usize, u8)| {
+        let end = starts.get(number + 1).map_or(keys_of(bucket).end, |key| key.in_bucket(bucket));
+        Span::new(KeyRange { start: starts[number].in_bucket(bucket), end }, &(number as u32).to_be_bytes())
     };
-    Ok((0..=u8::MAX).flat_map(of_bucket).collect())
+    order.into_iter().map(span).collect()
 }
 
-/// In a scattered order, so that all buckets fill at one pace, and placement sees no reason to move any.
-fn share_of(spans: &[Span], part: usize, parts: usize) -> Vec<&Span> {
-    let mut share =
-        Vec::from_iter((0u32..).zip(&spans[spans.len() * part / parts..spans.len() * (part + 1) / parts]));
-    share.sort_by_key(|(place, _)| place.reverse_bits());
-    share.into_iter().map(|(_, span)| span).collect()
+/// Each round of the buckets begins one part further on, so no part keeps to the same stores.
+fn owner_of(place: usize, parts: usize) -> usize {
+    (place % BUCKETS + place / BUCKETS * (BUCKETS + 1)) % parts
 }
 
-/// Whether nobody has begun it. If it is to be loaded as files, an empty claim then tells the others that somebody has.
-async fn take(database: &Database, span: &Span, takes_files: bool) -> Result<bool> {
-    let take = async || {
-        let (transaction, first) = (database.begin(Isolation::Snapshot), Cursor::at(&span.keys.start));
-        let is_free = Cursor::read(&transaction, span).await?.as_ref() == Some(&first);
-        if is_free && takes_files {
-            Cursor { claim: Some(Key::default()), ..first }.write(&transaction, span)?;
+/// Waits a while for a span's range to leave the cold machines, if it should. Its rows would have to be copied and deleted there.
+async fn await_tier(database: &Database, span: &Span) {
+    let is_misplaced = |topology: &Topology| {
+        let mut replicas = topology.ranges.get(&span.keys.start).1.replicas.iter();
+        topology.tier_edges.tier_at(&span.keys.start) == Tier::Hot && replicas.any(|it| topology.is_cold(*it)) && topology.has_tiers()
+    };
+    let until = database.now() + PATIENCE;
+    while is_misplaced(&database.topology()) && database.now() < until {
+        database.sleep(timing::STALL).await;
+    }
+}
+
+/// A span that may be taken, as long as its cursor still has this row.
+#[derive(Clone)]
+struct Offer<'a> {
+    span: &'a Span,
+    row: Bytes,
+}
+
+impl Offer<'_> {
+    fn untouched(span: &Span) -> Offer<'_> {
+        Offer { span, row: row::from_cells(Cursor::at(&span.keys.start).cells()) }
+    }
+
+    fn is_untouched(&self) -> bool {
+        self.row == Offer::untouched(self.span).row
+    }
+}
+
+/// What one part's threads share.
+struct Work<'a> {
+    filler: &'a dyn Filler,
+    builder: Option<&'a Builder<RocksFile>>,
+    /// It has no span twice.
+    queue: Mutex<VecDeque<Offer<'a>>>,
+    /// All that the part watches is loaded, or something has failed.
+    is_over: AtomicBool,
+}
+
+impl<'a> Work<'a> {
+    fn queue(&self) -> std::sync::MutexGuard<'_, VecDeque<Offer<'a>>> {
+        self.queue.lock().expect("no thread panics with the queue")
+    }
+
+    /// Refills the queue whenever it has fewer than `least`, until all of `watched` is loaded.
+    async fn watch(&self, database: &Database, watched: Vec<Offer<'a>>, part: usize, least: usize) -> Result<()> {
+        let mut watched = Vec::from_iter(watched.into_iter().map(|offer| (offer, Instant::now())));
+        // In an order of its own, so that helpers seldom want the same span.
+        watched.sort_by_cached_key(|(offer, _)| xxh3_64_with_seed(&offer.span.cursor, part as u64));
+        while !watched.is_empty() && !self.is_over.load(Ordering::Relaxed) {
+            database.sleep(POLL_INTERVAL / 2).await;
+            if self.queue().len() >= least {
+                continue;
+            }
+            let cursors = Vec::from_iter(watched.iter().map(|(offer, _)| offer.span.cursor.clone()));
+            let read = async || database.begin(Isolation::Snapshot).get(&cursors, Reading::Untracked).await;
+            let (asked, mut rows) = (Instant::now(), persist(database, read).await?.into_iter());
+            watched.retain_mut(|(offer, since)| {
+                let Some(row) = rows.next().flatten() else { return false };
+                if row != offer.row {
+                    (offer.row, *since) = (row, Instant::now());
+                }
+                Cursor::from_row(&offer.row).next < offer.span.keys.end
+            });
+            let free = watched.iter().filter(|(offer, since)| offer.is_untouched() || asked >= *since + PATIENCE);
+            *self.queue() = free.map(|(offer, _)| offer.clone()).collect();
         }
-        transaction.commit().await.map(|_| is_free)
-    };
-    persist(database, take).await
-}
+        Ok(())
+    }
 
-/// Where its cursor is, unless it has been loaded.
-async fn progress(database: &Database, span: &Span) -> Result<Option<Key>> {
-    let cursor = persist(database, async || Cursor::read(&database.begin(Isolation::Snapshot), span).await);
-    Ok(cursor.await?.map(|it| it.next).filter(|next| *next < span.keys.end))
-}
+    /// Does one thread's work.
+    async fn build(&self, database: &Database) -> Result<()> {
+        _ = rustix::process::nice(NICENESS);
+        let turn = Turn::new(());
+        let lane = async || {
+            while !self.is_over.load(Ordering::Relaxed) {
+                let guard = turn.lock().await;
+                let Some(offer) = self.queue().pop_front() else {
+                    database.sleep(timing::STALL).await;
+                    continue;
+                };
+                if self.mark(database, offer.span, |row| *row == offer.row).await? {
+                    // One that is taken over may only have to be waited for.
+                    let guard = offer.is_untouched().then_some(guard);
+                    self.load(database, offer.span, guard).await?;
+                }
+            }
+            anyhow::Ok(())
+        };
+        let outcome = try_join_all((0..SPANS_PER_THREAD).map(|_| lane())).await;
+        self.is_over.store(true, Ordering::Relaxed);
+        outcome.map(drop)
+    }
 
-fn for_each<I: Sync>(
-    cluster: &Cluster,
-    items: &[I],
-    job: impl AsyncFn(&Database, &I) -> Result<()> + Sync,
-) -> Result<()> {
-    let next = AtomicUsize::new(0);
-    let lane = async |database: &Database, number: u32| {
-        // Or the first thread would take all of a few items.
-        database.sleep(timing::STALL * number).await;
-        while let Some(item) = items.get(next.fetch_add(1, Ordering::Relaxed)) {
-            job(database, item).await.inspect_err(|_| next.store(items.len(), Ordering::Relaxed))?;
+    async fn load(&self, database: &Database, span: &Span, turn: Option<MutexGuard<'_, ()>>) -> Result<()> {
+        let turn = std::cell::Cell::new(turn);
+        let open = async |rest: KeyRange| {
+            Ok(Filled { filling: self.filler.rows_from(&rest.start)?, rest, turn: turn.take() })
+        };
+        let load = async {
+            await_tier(database, span).await;
+            load_span(database, span, open, self.builder).await
+        };
+        let beat = async {
+            loop {
+                database.sleep(HEARTBEAT).await;
+                self.mark(database, span, |_| true).await?;
+            }
+        };
+        tokio::select! {
+            outcome = load => outcome.context(UNFINISHED),
+            outcome = beat => outcome,
         }
-        anyhow::Ok(())
-    };
-    let lanes = async |database: &Database| {
-        try_join_all((0..SPANS_PER_THREAD as u32).map(|it| lane(database, it))).await
-    };
-    cluster.on_threads(items.len(), lanes).map(drop)
+    }
+
+    /// Changes the row of a span's cursor, if it `is_expected`, to show the other parts that somebody is at work there.
+    /// Without files there is no need, since the cursor then moves all the time.
+    async fn mark(&self, database: &Database, span: &Span, is_expected: impl Fn(&Bytes) -> bool) -> Result<bool> {
+        let mark = async || {
+            let transaction = database.begin(Isolation::Snapshot);
+            let row = transaction.get(std::slice::from_ref(&span.cursor), REQUIRED).await?.remove(0);
+            let Some(row) = row.filter(&is_expected) else { return Ok(false) };
+            if self.builder.is_some() {
+                let (mut cursor, sign) = (Cursor::from_row(&row), xxh3_64(&row).to_be_bytes());
+                cursor.claim.get_or_insert_default();
+                transaction.put(span.cursor.clone(), row::from_cells(cursor.cells().chain([Cell::Bytes(&sign)])))?;
+            }
+            transaction.commit().await.map(|_| true)
+        };
+        persist(database, mark).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn the_spans_of_several_terabytes_close_and_open_a_cluster() {
+        let starts = Vec::from_iter((0..200u8).map(|it| Key::new(0, TableId(30), &[it; 9])));
+        let (spans, mut cluster) = (spans_of(&starts, None), simulator::Cluster::start());
+        let database = cluster.add_gateway();
+        cluster.block_on(async {
+            Marker { backup: 1, epoch: Epoch(0) }.close_spans(&database, &spans).await.unwrap();
+            assert!(!open_cluster(&database, &spans).await.unwrap());
+            let transaction = database.begin(Isolation::Snapshot);
+            spans.iter().for_each(|span| Cursor::at(&span.keys.end).write(&transaction, span).unwrap());
+            transaction.commit().await.unwrap();
+            assert!(open_cluster(&database, &spans).await.unwrap());
+        });
+    }
+
+    #[test]
+    fn the_first_parts_share_no_few_buckets_and_the_hot_tables_come_halfway() {
+        let starts = Vec::from_iter((0..40u8).map(|it| Key::new(0, TableId(30 + u32::from(it > 1)), &[it])));
+        let spans = spans_of(&starts, Some(TableId(31)));
+        for parts in [64, 147, 256] {
+            let own = spans.iter().enumerate().filter(|(place, _)| owner_of(*place, parts) == 0);
+            let buckets = BTreeSet::from_iter(own.map(|(_, span)| span.keys.start.bucket()));
+            assert!(buckets.len() >= 39, "{parts} parts: {buckets:?}");
+        }
+        let first_hot = spans.iter().position(|span| span.keys.start.first_table() == TableId(30));
+        assert_eq!(first_hot, Some(19 * BUCKETS));
+    }
 }

@@ -20,6 +20,11 @@ const FULL_RANGES: f64 = 1024.0;
 /// …but a node's share of it still makes this many, so that it can be balanced and rebuilt by many.
 const FULL_RANGES_OF_A_NODE: f64 = 16.0;
 
+/// Beside readers, a copy that can wait does so for one more cooling time for each such share of the largest range…
+const UNNOTICED_SHARE: f64 = 1.0 / 512.0;
+/// …but for no more than this many, since some clusters are never quiet.
+const MOST_DELAY: f64 = 30.0;
+
 #[derive(Clone)]
 pub struct Piece {
     pub keys: KeyRange,
@@ -138,7 +143,7 @@ impl<'a> Draft<'a> {
         };
         for tier in Tier::BOTH {
             draft.tier = Some(tier);
-            let shares = draft.staying() as f64 / REPLICAS as f64;
+            let shares = draft.staying().count() as f64 / REPLICAS as f64;
             let size_bytes: f64 = draft.own_pieces().map(|index| draft.pieces[index].size_bytes).sum();
             let least_bytes = config.least_node_bytes as f64 * shares;
             draft.bucket_bytes[tier as usize] = (least_bytes - size_bytes).max(0.0) / BUCKETS as f64;
@@ -156,17 +161,30 @@ impl<'a> Draft<'a> {
         let fit = self.replicas.iter().filter(|(_, it)| it.is_fit && tier.is_none_or(|tier| tier == it.tier));
         self.fit = fit.map(|(node, _)| *node).collect();
         self.fit.sort();
-        let staying = self.staying().max(1) as f64;
+        let staying = self.staying().count().max(1) as f64;
         let bulk = |index| self.bulk(index) * self.pieces[index].future().count() as f64 / staying;
         self.mean_bulk = self.own_pieces().map(bulk).sum();
-        self.mean_reads = self.own_pieces().map(|index| self.pieces[index].reads).sum::<f64>() / staying;
+        // The reads of a node that is late or behind are not known. To count them as none would make the others look hot.
+        let heard = self.staying().filter(|node| self.survey.load(*node).is_some()).count().max(1);
+        self.mean_reads = self.own_pieces().map(|index| self.pieces[index].reads).sum::<f64>() / heard as f64;
     }
 
-    fn staying(&self) -> usize {
-        self.replicas
-            .values()
-            .filter(|it| !it.is_leaving && self.tier.is_none_or(|tier| tier == it.tier))
-            .count()
+    fn staying(&self) -> impl Iterator<Item = NodeId> {
+        let is_own = |it: &Replica| !it.is_leaving && self.tier.is_none_or(|tier| tier == it.tier);
+        self.replicas.iter().filter(move |(_, it)| is_own(it)).map(|(node, _)| *node)
+    }
+
+    /// Whether most nodes are congested, late or behind.
+    pub fn is_overloaded(&self) -> bool {
+        let is_strained = |node: &NodeId| self.survey.is_congested(*node) || self.survey.load(*node).is_none();
+        2 * self.staying().filter(is_strained).count() > self.staying().count()
+    }
+
+    /// For how many rounds a reason must have lasted, before so many bytes are copied only to make things neat or even.
+    pub fn rounds_until_tidied(&self, size_bytes: f64) -> u32 {
+        let is_read = self.mean_reads >= self.config.least_excess_reads as f64;
+        let more = if is_read { (size_bytes / self.range_bytes / UNNOTICED_SHARE).min(MOST_DELAY) } else { 0.0 };
+        self.config.rounds_until_cool.saturating_mul(1 + more as u32)
     }
 
     /// Where most of a piece's replicas will be.

@@ -8,7 +8,8 @@
 //! range begins as one more replica, and the hot one leaves only once the log has been copied.
 //!
 //! Invariant: no more bytes are moved off a node than its heat has earned, which is one range of the largest size
-//! for each cooling time that it has lasted. So slivers move at once, and a burst of reads moves nothing large.
+//! for each cooling time that it has lasted. Nor may the copies cost more than the reads that made it hot. So the slivers
+//! of a rush move at once, and neither a burst of reads nor a node that is only a little busier moves anything large.
 
 use super::draft::{Draft, Piece};
 use super::{History, HotSpell};
@@ -20,6 +21,9 @@ const HOT: f64 = 1.5;
 const RELIEVED: f64 = 1.15;
 /// A sliver gives each of its replicas about this share of the mean.
 const SLIVER: f64 = 0.25;
+
+/// To copy so many bytes and to cache them again takes about as long as to serve one read.
+const BYTES_OF_A_READ: f64 = 512.0;
 
 pub fn hot_reads(draft: &Draft) -> f64 {
     (draft.mean_reads * HOT).max(draft.mean_reads + draft.config.least_excess_reads as f64)
@@ -61,12 +65,15 @@ pub fn admit_unlogged(draft: &mut Draft) {
 }
 
 pub fn spread(draft: &mut Draft, history: &mut History) {
-    let threshold = hot_reads(draft);
+    // Gateways hold back what most stores cannot take, so the counts no longer show the demand, and no node has time to spare.
+    let threshold = hot_reads(draft) * if draft.is_overloaded() { 2.0 } else { 1.0 };
     let hot: Vec<_> =
         draft.fit_by(|it| -it.reads).into_iter().filter(|it| draft.replicas[it].reads > threshold).collect();
     let spell = |node: &NodeId| {
         let before = history.hot_spells.get(node).copied().unwrap_or_default();
-        (*node, HotSpell { rounds: before.rounds.saturating_add(1), ..before })
+        let excess = (draft.replicas[node].reads - threshold) * draft.config.round.as_secs_f64();
+        let (rounds, excess_reads) = (before.rounds.saturating_add(1), before.excess_reads + excess);
+        (*node, HotSpell { rounds, excess_reads, ..before })
     };
     history.hot_spells = hot.iter().map(spell).collect();
     history.spared_rounds.retain(|_, rounds| {
@@ -98,7 +105,7 @@ fn quantile(piece: &Piece, share: f64) -> Key {
 
 fn relieve(draft: &mut Draft, node: NodeId, spell: &mut HotSpell, history: &History) {
     let cooling_times = f64::from(spell.rounds) / f64::from(draft.config.rounds_until_cool);
-    let earned_bytes = draft.range_bytes * cooling_times;
+    let earned_bytes = (draft.range_bytes * cooling_times).min(BYTES_OF_A_READ * spell.excess_reads);
     // The most reads for the fewest bytes come first.
     let mut pieces = draft.replicas[&node].pieces.clone();
     pieces.retain(|index| draft.is_own(*index));

@@ -6,9 +6,10 @@
 //! Invariant: a table leaves the hot tier only for lack of room, so a quiet night moves nothing.
 
 use super::draft::{Draft, Piece};
+use crate::Config;
 use protocol::message::load::Tables;
-use protocol::{BUCKETS, HashMap, Key, KeyRange, NodeId, REPLICAS, TableId, Tier, TierEdges};
-use std::collections::{BTreeMap, VecDeque};
+use protocol::{BUCKETS, HashMap, Key, KeyRange, NodeId, REPLICAS, Role, TableId, Tier, TierEdges, Topology};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Tables that nobody reads may take this share of the hot tier.
 const IDLE_SHARE: f64 = 0.25;
@@ -213,6 +214,23 @@ impl Census {
         edges.sort();
         TierEdges(edges)
     }
+}
+
+/// Where the hot tier should end in a new cluster that is about to be given tables of these sizes, in the order of their ids.
+/// They take half of the tier at most, so that they may stay while the others are still being loaded.
+pub fn first_cold_table(topology: &Topology, tables: &[(TableId, u64)]) -> Option<TableId> {
+    let stores = || topology.nodes.values().filter(|node| node.role == Role::Storage);
+    let hot_stores = || stores().filter(|node| node.tier == Tier::Hot);
+    let machines = BTreeSet::from_iter(stores().map(|node| &node.machine)).len() as u64;
+    let hot_machines = BTreeSet::from_iter(hot_stores().map(|node| &node.machine)).len() as u64;
+    let share = tables.iter().map(|(_, bytes)| bytes).sum::<u64>() / machines.max(1) * hot_machines;
+    let least = Config::default().least_node_bytes * (hot_stores().count() / REPLICAS) as u64;
+    let mut room = Some(share.max(least) / 2).filter(|_| topology.has_tiers());
+    let fitting = tables.iter().take_while(|(_, bytes)| {
+        room = room.and_then(|room| room.checked_sub(*bytes));
+        room.is_some()
+    });
+    fitting.last().map(|(table, _)| TableId(table.0 + 1))
 }
 
 /// How much one copy of the hot tables may take, and among how many stores that copy is divided. The tier takes no more than

@@ -30,11 +30,14 @@ pub fn tidy(draft: &mut Draft, history: &mut History) {
             continue;
         }
         let piece = &draft.pieces[index];
-        let has_cooled = history.cool_rounds.get(&piece.spec.id) >= Some(&draft.config.rounds_until_cool);
+        let cool_rounds = history.cool_rounds.get(&piece.spec.id).copied().unwrap_or(0);
+        let has_cooled = cool_rounds >= draft.config.rounds_until_cool;
+        let may_move = cool_rounds >= draft.rounds_until_tidied(piece.size_bytes);
         let is_sliver = draft.bulk(index) <= draft.mean_bulk * SLIVER_BULK;
         match anchor {
             _ if has_cooled && piece.spec.replicas.len() > REPLICAS => narrow(draft, index),
-            Some(anchor) if has_cooled && is_sliver => move_in_with(draft, index, anchor, history),
+            Some(anchor) if may_move && is_sliver => move_in_with(draft, index, anchor, history),
+            Some(_) if has_cooled && is_sliver => {}
             _ => anchor = (!is_sliver).then_some(index),
         }
         lower = Some(index);

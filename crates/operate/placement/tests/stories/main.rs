@@ -154,6 +154,15 @@ fn congested_stores_are_given_repairs_and_no_other_copies() {
 }
 
 #[test]
+fn a_sale_moves_nothing_because_many_stores_answer_late() {
+    let mut fleet = selling(48, 3, 2.0 * GB);
+    fleet.run(5);
+    fleet.stalled = (0..7).flat_map(machines_of_trio).collect();
+    fleet.run(40);
+    assert_eq!(fleet.topology().version, 0, "{:?}", fleet.steps());
+}
+
+#[test]
 fn a_pause_moves_nothing_however_often_it_comes() {
     let mut fleet = selling(12, 0, GB);
     for _ in 0..5 {

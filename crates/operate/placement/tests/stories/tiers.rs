@@ -2,7 +2,7 @@
 
 use crate::fleet::{Fleet, Table, spec};
 use crate::{GB, is_spread_over_zones};
-use protocol::{NodeSpec, Role, TableId, Tier};
+use protocol::{Key, KeyRange, NodeSpec, RangeId, Role, TableId, Tier};
 
 const WALLETS: u32 = 0;
 const SEATS: u32 = 2;
@@ -64,6 +64,47 @@ fn the_small_tables_are_hot_when_a_restore_ends_and_a_sale_moves_nothing() {
     fleet.reads_per_second = 2e6;
     fleet.run(20);
     assert_eq!((&*tiers(&fleet), fleet.copied_bytes), ("hhhcc", copied));
+}
+
+#[test]
+fn tables_that_a_load_has_announced_as_small_are_never_copied() {
+    let mut fleet = Fleet::tiered(6, 5, 42);
+    fleet.disk_bytes = Some(23.0 * GB);
+    fleet.run(3);
+    let sizes = Vec::from_iter((0..).zip(shop(0.3)).map(|(number, (gb, _))| (id(number), (gb * GB) as u64)));
+    let edge = placement::first_cold_table(fleet.topology(), &sizes).unwrap();
+    fleet.edit(|topology| topology.tier_edges.0 = vec![edge]);
+    for second in 1..=60 {
+        let mut tables = shop(0.3 * f64::from(second) / 60.0);
+        tables[..3].iter_mut().filter(|_| second < 20).for_each(|table| table.0 = 0.0);
+        fill(&mut fleet, &tables);
+        fleet.run(1);
+    }
+    assert_eq!((&*tiers(&fleet), fleet.copied_bytes), ("hhhcc", 0.0), "{:?}", fleet.steps());
+}
+
+/// A trio that is overloaded for a few seconds sheds ranges. Those used to move back a minute later, amid the sale.
+#[test]
+fn what_a_burst_has_moved_stays_while_a_sale_goes_on() {
+    let mut fleet = Fleet::tiered(18, 5, 18);
+    fill(&mut fleet, &shop(0.1)[..4]);
+    fleet.run(100);
+    fleet.edit(|topology| {
+        let mut pieces = Vec::from(topology.ranges.clone());
+        let (place, elsewhere) = (2 * 100, pieces[0].1.replicas.clone());
+        let (keys, mut sliver) = pieces[place].clone();
+        let at = Key::new(100, id(SEATS), &[240]);
+        (pieces[place].0.end, sliver.id, sliver.replicas) = (at.clone(), RangeId(1 << 20), elsewhere);
+        pieces.insert(place + 1, (KeyRange { start: at, end: keys.end }, sliver));
+        topology.ranges = pieces.try_into().unwrap();
+    });
+    let copied = fleet.copied_bytes;
+    fleet.reads_per_second = 700e3;
+    fleet.run(100);
+    assert_eq!(fleet.copied_bytes, copied, "{:?}", fleet.steps());
+    fleet.reads_per_second = 0.0;
+    fleet.run(30);
+    assert!(fleet.copied_bytes > copied, "it moves back once the sale has ended");
 }
 
 #[test]

@@ -39,6 +39,15 @@ async fn load(database: &Database) {
     load_span(database, &Span::bucket(0), open, Some(&BUILDER)).await.unwrap()
 }
 
+fn at_first() -> Cursor {
+    Cursor::at(&keys_of(0).start)
+}
+
+/// The cursor as a run sees it that takes this attachment for lost.
+fn claiming(attachment: &Attachment) -> Cursor {
+    Cursor { claim: Some(attachment.key()), ..at_first() }
+}
+
 fn closed() -> (Cluster, Database, Vec<NodeId>) {
     let mut cluster = Cluster::start_wide(|_| {});
     let database = cluster.add_gateway();
@@ -87,7 +96,7 @@ fn rows_appear_at_the_epoch_of_their_attachment_and_the_marker_stays() {
         let attachment = send_all(&database).await;
         assert_eq!(read_now(&database).await, []);
         let epoch =
-            attach(&database, &Span::bucket(0), &keys_of(0).start, &attachment).await.unwrap().unwrap();
+            attach(&database, &Span::bucket(0), &at_first(), &attachment).await.unwrap().unwrap();
         assert_eq!(read(&database, epoch).await, rows());
         assert_eq!(read(&database, Epoch(epoch.0 - 1)).await, []);
         assert!(database.is_attached_safely(&span(), epoch).await.unwrap());
@@ -104,7 +113,7 @@ fn a_file_that_every_replica_has_forgotten_is_built_again() {
     cluster.restart(Role::Storage);
     cluster.block_on(async {
         let epoch =
-            attach(&database, &Span::bucket(0), &keys_of(0).start, &attachment).await.unwrap().unwrap();
+            attach(&database, &Span::bucket(0), &at_first(), &attachment).await.unwrap().unwrap();
         assert!(!database.is_attached_safely(&span(), epoch).await.unwrap());
         load(&database).await;
         assert_eq!(read_now(&database).await, rows());
@@ -119,7 +128,7 @@ fn several_files_mend_a_range_whose_writes_are_held_back() {
     replicas.iter().for_each(|node| cluster.rows_of(*node).lose_kept_files());
     cluster.restart(Role::Storage);
     cluster.block_on(async {
-        attach(&database, &Span::bucket(0), &keys_of(0).start, &lost).await.unwrap().unwrap();
+        attach(&database, &Span::bucket(0), &at_first(), &lost).await.unwrap().unwrap();
         database.sleep(Duration::from_secs(10)).await;
         load(&database).await;
         assert_eq!(read_now(&database).await, rows());
@@ -129,14 +138,14 @@ fn several_files_mend_a_range_whose_writes_are_held_back() {
 #[test]
 fn a_range_whose_writes_are_held_back_for_a_lost_file_takes_another() {
     let (mut cluster, database, replicas) = closed();
-    let (start, lost) = (keys_of(0).start, cluster.block_on(send_all(&database)));
+    let (start, lost) = (at_first(), cluster.block_on(send_all(&database)));
     replicas.iter().for_each(|node| cluster.rows_of(*node).lose_kept_files());
     cluster.restart(Role::Storage);
     cluster.block_on(async {
         attach(&database, &Span::bucket(0), &start, &lost).await.unwrap().unwrap();
         database.sleep(Duration::from_secs(10)).await;
         let again = send_all(&database).await;
-        attach(&database, &Span::bucket(0), &start, &again).await.unwrap().unwrap();
+        attach(&database, &Span::bucket(0), &claiming(&lost), &again).await.unwrap().unwrap();
         assert!(advance(&database, &Span::bucket(0), &again).await.unwrap());
         assert_eq!(read_now(&database).await, rows());
     });
@@ -146,9 +155,10 @@ fn a_range_whose_writes_are_held_back_for_a_lost_file_takes_another() {
 fn a_run_that_was_overtaken_neither_moves_the_cursor_nor_attaches_behind_it() {
     let (mut cluster, database, _) = closed();
     cluster.block_on(async {
-        let (start, first, second) = (keys_of(0).start, send_all(&database).await, send_all(&database).await);
+        let (start, first, second) = (at_first(), send_all(&database).await, send_all(&database).await);
         attach(&database, &Span::bucket(0), &start, &first).await.unwrap().unwrap();
-        attach(&database, &Span::bucket(0), &start, &second).await.unwrap().unwrap();
+        assert_eq!(attach(&database, &Span::bucket(0), &start, &second).await.unwrap(), None);
+        attach(&database, &Span::bucket(0), &claiming(&first), &second).await.unwrap().unwrap();
         assert!(!advance(&database, &Span::bucket(0), &first).await.unwrap());
         assert!(advance(&database, &Span::bucket(0), &second).await.unwrap());
         assert_eq!(attach(&database, &Span::bucket(0), &start, &first).await.unwrap(), None);
@@ -178,6 +188,23 @@ fn two_runs_of_one_bucket_both_end_on_slow_disks() {
         }
     }
     replicas.iter().for_each(|node| cluster.rows_of(*node).hold_flushes(false));
+    assert_eq!(cluster.block_on(read_now(&database)), rows());
+}
+
+/// The second run finds rows that have been attached and are not safe yet, as one does that takes over from a silent part.
+#[test]
+fn a_run_waits_for_slow_replicas_to_take_in_the_file_of_another() {
+    let (mut cluster, database, replicas) = closed();
+    let first = cluster.block_on(send_all(&database));
+    replicas.iter().for_each(|node| cluster.rows_of(*node).hold_flushes(true));
+    let bucket = Span::bucket(0);
+    cluster.block_on(attach(&database, &bucket, &at_first(), &first)).unwrap().unwrap();
+    let open = async |_| -> Result<Listed> { panic!("the rows are built again") };
+    let mut loading = pin!(load_span(&database, &bucket, open, Some(&BUILDER)));
+    let sleep = pin!(database.sleep(Duration::from_secs(25)));
+    assert!(matches!(cluster.block_on(select(loading.as_mut(), sleep)), Either::Right(_)));
+    replicas.iter().for_each(|node| cluster.rows_of(*node).hold_flushes(false));
+    cluster.block_on(loading).unwrap();
     assert_eq!(cluster.block_on(read_now(&database)), rows());
 }
 
