@@ -1,22 +1,24 @@
-//! The cache's only writer. It applies the stream of the followed tables, and brings in the rows around misses.
+//! The cache's only writer. It applies the stream of the followed parts, and brings in the rows around misses.
 //!
-//! Invariant: a part exists only while its table is in the subscription. Rows are fetched at the position of the
+//! Invariant: a part exists only while it is in the subscription. Rows are fetched at the position of the
 //! moment, and go into the cache together with every change that the stream has brought since.
 //!
 //! Invariant: the parts never take much more than the capacity, however much of the stream comes at once.
 
+use crate::choice::{Choice, Followed, Sizes};
+use crate::hot_parts::Standing;
 use crate::part::Part;
-use crate::policy::Policy;
-use crate::{Cache, Miss, every_bucket, table_of};
+use crate::{Cache, Miss, PartId, every_bucket, table_of};
 use flow::ReplicaSelector;
 use protocol::message::read::{Answer, Lookup, Page, Read, ReadReply, Scan};
+use protocol::message::stream::Stride;
 use protocol::{
     Attachment, Change, Changes, Context, Epoch, Fatal, Key, KeyRange, Message, Node, NodeId, Operation,
     Report, Role, TableId, Time, Topology, timing,
 };
 use rand::Rng;
 use rand::seq::SliceRandom;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use subscriber::{Event, Subscriber, SubscriptionId};
@@ -26,17 +28,24 @@ const MOST_FILLS: usize = 128;
 /// A fill is given up after this long, or once this much of the stream has gone by. The next miss starts another.
 const FILL_TIMEOUT: Duration = timing::FAILURE_TIMEOUT;
 const MOST_RECENT_BYTES: u64 = 8 << 20;
+/// Readers of a bucket wait while so many changes are applied to it.
+const CHANGES_AT_ONCE: usize = 16;
+/// A busy stream takes strides of a millisecond for each so many gateways. That holds a shard to 10,000 batches a second for all caches.
+const GATEWAYS_PER_STRIDE: u64 = 10;
+/// A stream is busy if it brings this many changes between two reviews. Then the next cut is never far off.
+const BUSY_CHANGES: u64 = 200;
 
 /// The node that keeps a [`Cache`] current. It is a visitor, with a thread of its own.
 pub struct Feeder {
     cache: Cache,
     subscriber: Subscriber,
-    /// `None` while no table is followed.
+    /// `None` while nothing is followed.
     subscription: Option<SubscriptionId>,
-    /// The tables that the subscription is to.
-    tables: BTreeSet<TableId>,
-    policy: Policy,
+    /// What the subscription is to.
+    followed: Followed,
+    choice: Choice,
     next_review: Time,
+    changes_at_review: u64,
     /// By the id of their requests, and so oldest first.
     fills: BTreeMap<u64, Fill>,
     last_fill: u64,
@@ -74,7 +83,9 @@ impl Contents {
         });
         if self.size_bytes > self.most_bytes {
             self.edit(part, |part| *part = Part::default());
-        } else if has_garbage {
+        } else if has_garbage
+            && self.to_trim.back().is_none_or(|(last, key)| *last != epoch || **key != *change.key)
+        {
             self.to_trim.push_back((epoch, change.key.into()));
         }
     }
@@ -82,15 +93,11 @@ impl Contents {
 
 /// A request for rows that are not cached.
 struct Fill {
-    table: TableId,
+    part: PartId,
     keys: KeyRange,
     reverse: bool,
     epoch: Epoch,
     give_up: Time,
-}
-
-fn whole_part(bucket: u8, table: TableId) -> KeyRange {
-    KeyRange::with_prefix(Key::new(bucket, table, &[]))
 }
 
 impl Feeder {
@@ -100,9 +107,10 @@ impl Feeder {
             subscriber: Subscriber::new(seed, cache.config().subscriber.clone()),
             cache,
             subscription: None,
-            tables: BTreeSet::new(),
-            policy: Policy::default(),
+            followed: Followed::default(),
+            choice: Choice::default(),
             next_review: Time::ZERO,
+            changes_at_review: 0,
             fills: BTreeMap::new(),
             last_fill: 0,
             selector: ReplicaSelector::default(),
@@ -129,7 +137,7 @@ impl Feeder {
                 }
                 Event::Trimmed { .. } => {
                     tracing::info!("the cache has fallen behind the journals' start, and begins again");
-                    self.policy.clear();
+                    self.choice = Choice::default();
                     self.subscribe(Epoch(0));
                 }
                 Event::Topology(_) | Event::Snapshot { .. } => {}
@@ -138,16 +146,22 @@ impl Feeder {
     }
 
     fn apply(&mut self, epoch: Epoch, changes: &Changes) {
-        for change in changes.iter() {
-            if let Some(attachment) = Attachment::made_by(&change) {
+        let mut changes = changes.iter().peekable();
+        while let Some(first) = changes.next() {
+            if let Some(attachment) = Attachment::made_by(&first) {
                 self.forget(&attachment.keys);
             }
-            let Some(table) = table_changed_by(&change) else { continue };
-            self.policy.count_change(table);
-            self.changes_applied += 1;
-            if let Some(part) = self.cache.bucket_mut(change.key[0]).get_mut(&table) {
-                self.contents.apply(part, epoch, &change);
+            let Some(id) = part_changed_by(&first) else { continue };
+            let others = std::iter::from_fn(|| changes.next_if(|next| PartId::of(next.key) == Some(id)));
+            let mut bucket = self.cache.bucket_mut(id.bucket);
+            let (mut part, mut count) = (bucket.get_mut(&id.table), 0);
+            for change in std::iter::once(first).chain(others).take(CHANGES_AT_ONCE) {
+                part.iter_mut().for_each(|part| self.contents.apply(part, epoch, &change));
+                count += 1;
             }
+            drop(bucket);
+            self.choice.count_changes(id, count);
+            self.changes_applied += count;
         }
     }
 
@@ -156,7 +170,7 @@ impl Feeder {
         let bucket = keys.start.bucket();
         self.fills.retain(|_, fill| fill.keys.intersection(keys).is_none());
         for (table, part) in self.cache.bucket_mut(bucket).iter_mut() {
-            if whole_part(bucket, *table).intersection(keys).is_some() {
+            if (PartId { table: *table, bucket }).keys().intersection(keys).is_some() {
                 self.contents.edit(part, |part| *part = Part::default());
             }
         }
@@ -172,75 +186,86 @@ impl Feeder {
         }
     }
 
-    fn review(&mut self, newest: Epoch, context: &mut Context) {
-        let mut sizes = BTreeMap::new();
-        for bucket in every_bucket().filter(|_| !self.tables.is_empty()) {
-            for (table, part) in self.cache.bucket(bucket).iter() {
-                *sizes.entry(*table).or_default() += part.size_bytes;
-            }
-        }
-        assert_eq!(
-            self.contents.size_bytes,
-            sizes.values().sum::<usize>(),
-            "the cache has lost count of its size"
-        );
-        let gateways = self.subscriber.topology().nodes_in(Role::Gateway).count().max(1);
-        self.policy.take_turns(gateways, |most| context.random.random_range(0..=most));
-        self.policy.review(&sizes, gateways as u64, self.cache.config(), context.now);
-        if !self.policy.followed().eq(self.tables.iter().copied()) {
-            self.subscribe(newest);
-        }
+    fn standing(&self) -> Standing {
+        let gateways = || self.subscriber.topology().nodes_in(Role::Gateway);
+        let earlier = gateways().filter(|gateway| Some(*gateway) < self.cache.config().subscriber.host);
+        Standing { gateways: gateways().count().max(1) as u64, rank: earlier.count() as u64 + 1 }
     }
 
-    /// Makes the parts and the subscription those of the tables that the policy has chosen. If none of the old
-    /// ones stays, the stream may skip ahead to the `newest` snapshot.
+    fn review(&mut self, newest: Epoch, context: &mut Context) {
+        let mut sizes = Sizes::default();
+        for bucket in self.followed.buckets() {
+            for (&table, part) in self.cache.bucket(bucket).iter() {
+                sizes.add(PartId { table, bucket }, part.size_bytes, &self.followed);
+            }
+        }
+        assert_eq!(self.contents.size_bytes, sizes.total(), "the cache has lost count of its size");
+        let standing = self.standing();
+        let draw = |most| context.random.random_range(0..=most);
+        self.choice.review(&sizes, (standing, draw), self.cache.config(), context.now);
+        if self.choice.followed != self.followed {
+            self.subscribe(newest);
+        }
+        let earlier_changes = std::mem::replace(&mut self.changes_at_review, self.changes_applied);
+        let stride = match standing.gateways / GATEWAYS_PER_STRIDE {
+            millis @ 2.. if self.changes_applied - earlier_changes >= BUSY_CHANGES => Stride(millis as u32),
+            _ => Stride::EVERY_CUT,
+        };
+        self.subscription.into_iter().for_each(|id| self.subscriber.set_stride(id, stride));
+    }
+
+    /// Makes the parts and the subscription those that have been chosen. If none of the old parts stays, the stream
+    /// may skip ahead to the `newest` snapshot.
     fn subscribe(&mut self, newest: Epoch) {
-        let old = std::mem::replace(&mut self.tables, self.policy.followed().collect());
+        self.followed = self.choice.followed.clone();
         self.subscription.take().into_iter().for_each(|id| self.subscriber.unsubscribe(id));
-        self.fills.retain(|_, fill| self.tables.contains(&fill.table));
+        self.fills.retain(|_, fill| self.followed.contains(fill.part));
+        let (mut ranges, mut keeps_any) = (Vec::new(), false);
         for bucket in every_bucket() {
+            let tables = self.followed.in_bucket(bucket);
             let mut parts = self.cache.bucket_mut(bucket);
-            let dropped: Vec<_> = old.difference(&self.tables).map(|table| parts.remove(table)).collect();
-            parts.extend(self.tables.difference(&old).map(|table| (*table, Part::default())));
+            let dropped: Vec<_> = parts.extract_if(|table, _| !tables.contains(table)).collect();
+            keeps_any |= !parts.is_empty();
+            tables.iter().for_each(|table| _ = parts.entry(*table).or_default());
             // Freeing many rows takes a while, and readers need not wait for that.
             drop(parts);
-            self.contents.size_bytes -= dropped.iter().flatten().map(|part| part.size_bytes).sum::<usize>();
+            self.contents.size_bytes -= dropped.iter().map(|(_, part)| part.size_bytes).sum::<usize>();
             drop(dropped);
+            ranges.extend(tables.iter().map(|&table| PartId { table, bucket }.keys()));
+            if !tables.is_empty() {
+                ranges.push(PartId { table: TableId::EMPTIED, bucket }.keys());
+            }
         }
-        if old.is_disjoint(&self.tables) {
+        if !keeps_any {
             self.contents.to_trim.clear();
             self.cache.advance(newest);
         }
-        if !self.tables.is_empty() {
-            let of_bucket = |bucket| {
-                let emptying = KeyRange::with_prefix(Key::new(bucket, TableId::EMPTIED, &[]));
-                self.tables.iter().map(move |table| whole_part(bucket, *table)).chain([emptying])
-            };
-            let ranges = every_bucket().flat_map(of_bucket).collect();
+        if !ranges.is_empty() {
             self.subscription =
                 Some(self.subscriber.subscribe_to_outlines(ranges, Some(self.cache.position())));
         }
     }
 
     /// Asks for the rows on both sides of a miss, as far as they are not cached.
-    fn start_fills(&mut self, Miss { table, bucket, place }: Miss, context: &mut Context) {
+    fn start_fills(&mut self, miss: Miss, context: &mut Context) {
         // With one miss at a time in each part, no two fills overlap.
-        let is_rival = |fill: &Fill| fill.table == table && fill.keys.start.bucket() == bucket;
-        if self.fills.len() >= MOST_FILLS || !self.policy.may_fill(table) || self.fills.values().any(is_rival)
+        let is_rival = |fill: &Fill| fill.part == miss.part;
+        if self.fills.len() >= MOST_FILLS || !self.choice.may_fill(&miss) || self.fills.values().any(is_rival)
         {
             return;
         }
-        let gaps = self.cache.bucket(bucket).get(&table).map(|part| part.gaps(whole_part(bucket, table)));
+        let Miss { part: id, place, .. } = miss;
+        let gaps = self.cache.bucket(id.bucket).get(&id.table).map(|part| part.gaps(id.keys()));
         let Some(gaps) = gaps else { return };
         if let Some(gap) = gaps.around(&place) {
-            self.start_fill(table, KeyRange { start: place.clone(), end: gap.end.clone() }, false, context);
+            self.start_fill(id, KeyRange { start: place.clone(), end: gap.end.clone() }, false, context);
         }
         if let Some(gap) = gaps.leading_to(&place) {
-            self.start_fill(table, KeyRange { start: gap.start.clone(), end: place }, true, context);
+            self.start_fill(id, KeyRange { start: gap.start.clone(), end: place }, true, context);
         }
     }
 
-    fn start_fill(&mut self, table: TableId, keys: KeyRange, reverse: bool, context: &mut Context) {
+    fn start_fill(&mut self, part: PartId, keys: KeyRange, reverse: bool, context: &mut Context) {
         let pieces: Vec<_> = self.subscriber.topology().ranges.divide(&keys).collect();
         let first = if reverse { pieces.last() } else { pieces.first() };
         let mut replicas = first.map(|(_, range)| range.replicas.clone()).unwrap_or_default();
@@ -255,15 +280,13 @@ impl Feeder {
             replica,
             Read { id: self.last_fill, era, timeline, snapshot: epoch, lookup: Lookup::Scan(scan) },
         );
-        self.policy.charge_for_fill(table, 0);
-        self.fills.insert(
-            self.last_fill,
-            Fill { table, keys, reverse, epoch, give_up: context.now + FILL_TIMEOUT },
-        );
+        self.choice.charge_for_fill(part, 0);
+        self.fills
+            .insert(self.last_fill, Fill { part, keys, reverse, epoch, give_up: context.now + FILL_TIMEOUT });
     }
 
-    fn finish_fill(&mut self, Fill { table, mut keys, reverse, epoch, .. }: Fill, page: Page) {
-        self.policy.count_fill(table, page.rest.is_none());
+    fn finish_fill(&mut self, Fill { part: id, mut keys, reverse, epoch, .. }: Fill, page: Page) {
+        self.choice.count_fill(id, page.rest.is_none());
         match page.rest {
             Some(rest) if reverse => keys.start = keys.start.max(rest.end),
             Some(rest) => keys.end = keys.end.min(rest.start),
@@ -274,17 +297,17 @@ impl Feeder {
         }
         self.rows_filled += page.rows.len() as u64;
         let page_bytes = page.rows.iter().map(|(key, row)| key.len() + row.len()).sum();
-        self.policy.charge_for_fill(table, page_bytes);
+        self.choice.charge_for_fill(id, page_bytes);
         if self.contents.size_bytes + page_bytes > self.contents.most_bytes {
             return;
         }
-        let emptying = Key::to_empty(keys.start.bucket(), table);
+        let emptying = Key::to_empty(id.bucket, id.table);
         let later = self.recent.range(self.recent.partition_point(|(other, _)| *other <= epoch)..);
         let missed: Vec<(Epoch, Change)> = later
             .flat_map(|(epoch, changes)| changes.iter().map(|change| (*epoch, change)))
             .filter(|(_, change)| keys.contains(change.key) || *change.key == *emptying)
             .collect();
-        if let Some(part) = self.cache.bucket_mut(keys.start.bucket()).get_mut(&table) {
+        if let Some(part) = self.cache.bucket_mut(id.bucket).get_mut(&id.table) {
             self.contents.edit(part, |part| part.cover(keys, page.rows, epoch));
             missed.iter().for_each(|(epoch, change)| self.contents.apply(part, *epoch, change));
         }
@@ -301,11 +324,11 @@ impl Feeder {
     }
 }
 
-/// The table whose rows a change is to, or which it empties.
-fn table_changed_by(change: &Change) -> Option<TableId> {
-    table_of(change.key).or_else(|| {
+/// The part whose rows a change is to, or which it empties.
+fn part_changed_by(change: &Change) -> Option<PartId> {
+    PartId::of(change.key).or_else(|| {
         let emptied = KeyRange::emptied_by(change.key).filter(|_| change.operation == Operation::Delete)?;
-        emptied.start.table()
+        PartId::of(&emptied.start)
     })
 }
 
@@ -340,13 +363,13 @@ impl Node for Feeder {
             demand.feeder.get_or_insert_with(|| context.waker.clone());
             (std::mem::take(&mut demand.usage), std::mem::take(&mut demand.misses), demand.newest)
         };
-        usage.into_iter().for_each(|(table, usage)| self.policy.count_usage(table, usage));
+        usage.into_iter().for_each(|(part, usage)| self.choice.count_usage(part, usage));
         if now >= self.next_review {
             self.next_review = now + self.cache.config().review_interval;
             self.review(newest, context);
         }
         misses.into_iter().for_each(|miss| self.start_fills(miss, context));
-        let next_review = if self.policy.is_idle() { Time::NEVER } else { self.next_review };
+        let next_review = if self.choice.is_idle() { Time::NEVER } else { self.next_review };
         Ok(next_review.min(self.subscriber.tick(context)))
     }
 
@@ -361,7 +384,8 @@ impl Node for Feeder {
 
     fn report(&self) -> Report {
         let metrics = [
-            ("gateway_cache_tables", self.tables.len() as u64),
+            ("gateway_cache_tables", self.followed.tables.len() as u64),
+            ("gateway_cache_hot_parts", self.followed.hot_parts.len() as u64),
             ("gateway_cache_bytes", self.contents.size_bytes as u64),
             ("gateway_cache_changes_total", self.changes_applied),
             ("gateway_cache_rows_filled_total", self.rows_filled),

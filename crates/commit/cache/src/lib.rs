@@ -5,23 +5,27 @@
 //! Nothing depends on it: while it is behind, cut off or empty, reads go to storage.
 //!
 //! ```text
-//!              changes to the followed tables            rows around the misses
+//!              changes to the followed parts             rows around the misses
 //!    routers ─────────────────────────────────▶ Feeder ◀──────────────────────── storage
 //!                                               │    ▲
-//!                                        writes ▼    │ misses, and counts for each table
+//!                                        writes ▼    │ misses, and counts for each part
 //!                                             Cache ─▶ Reader, one for each thread of the gateway
 //! ```
 
+mod choice;
 mod feeder;
+mod hot_parts;
 mod part;
 mod policy;
 mod reader;
+mod repeats;
 
 pub use feeder::Feeder;
 pub use reader::{Budget, Found, Reader};
 
 use part::Part;
-use protocol::{BUCKETS, Epoch, HashMap, Key, TableId, limits, timing};
+use protocol::{BUCKETS, Epoch, HashMap, Key, KeyRange, TableId, limits, timing};
+use repeats::Repeats;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -43,6 +47,10 @@ pub struct Config {
     pub review_interval: Duration,
     /// A table is followed once it has lately had this many lookups.
     pub least_lookups: u64,
+    /// The most tables that are followed whole. Each is 256 ranges in a subscription.
+    pub most_tables: usize,
+    /// A part of another table is followed once all gateways together have lately had this many lookups that would have hit.
+    pub hot_lookups: u64,
     /// A miss brings in up to this many rows on each side of it.
     pub fill_rows: u32,
 }
@@ -55,6 +63,8 @@ impl Default for Config {
             retention: Duration::from_millis(500),
             review_interval: timing::REVIEW_INTERVAL,
             least_lookups: 32,
+            most_tables: 128,
+            hot_lookups: 2_000,
             fill_rows: 256,
         }
     }
@@ -68,8 +78,9 @@ struct Shared {
     config: Config,
     /// Every part has all the changes up to this epoch, and may have later ones.
     position: AtomicU64,
-    /// A followed table has a part in each bucket.
+    /// The parts that are followed.
     buckets: Vec<RwLock<Bucket>>,
+    repeats: Repeats,
     demand: Mutex<Demand>,
     /// Threads that wait for the position to reach an epoch. Each is listed at most once for each epoch.
     waiters: Mutex<Vec<(Epoch, Waker)>>,
@@ -77,22 +88,41 @@ struct Shared {
 
 type Bucket = HashMap<TableId, Part>;
 
+/// The keys that one table has in one bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct PartId {
+    table: TableId,
+    bucket: u8,
+}
+
+impl PartId {
+    fn of(key: &[u8]) -> Option<PartId> {
+        table_of(key).map(|table| PartId { table, bucket: key[0] })
+    }
+
+    fn keys(self) -> KeyRange {
+        KeyRange::with_prefix(Key::new(self.bucket, self.table, &[]))
+    }
+}
+
 /// What readers have to tell the feeder.
 #[derive(Default)]
 struct Demand {
-    usage: HashMap<TableId, Usage>,
-    /// Places in followed tables at which rows were wanted and not there.
+    usage: HashMap<PartId, Usage>,
+    /// Places in followed parts at which rows were wanted and not there.
     misses: Vec<Miss>,
     /// The newest snapshot that has been read at, from which a subscription can begin.
     newest: Epoch,
     feeder: Option<Waker>,
 }
 
-/// How a table has been used.
+/// How a part or a table has been used.
 #[derive(Clone, Copy, Default)]
 struct Usage {
     hits: u64,
     misses: u64,
+    /// Those of the misses that had lately happened before.
+    repeats: u64,
     /// The keys that this gateway's own commits have written.
     writes: u64,
 }
@@ -101,26 +131,41 @@ impl Usage {
     fn add(&mut self, more: Usage) {
         self.hits += more.hits;
         self.misses += more.misses;
+        self.repeats += more.repeats;
         self.writes += more.writes;
+    }
+
+    fn fade(&mut self) {
+        [&mut self.hits, &mut self.misses, &mut self.repeats, &mut self.writes].into_iter().for_each(fade);
     }
 
     fn lookups(&self) -> u64 {
         self.hits + self.misses
     }
+
+    /// The lookups that have hit, or would have.
+    fn wanted(&self) -> u64 {
+        self.hits + self.repeats
+    }
+}
+
+/// Takes an eighth off a count. If each review does that, it is of about the last second.
+fn fade(count: &mut u64) {
+    *count -= count.div_ceil(8);
 }
 
 /// The rows just before `place`, or from it on, were wanted.
 struct Miss {
-    table: TableId,
-    bucket: u8,
+    part: PartId,
     place: Key,
+    is_repeat: bool,
 }
 
 impl Cache {
     pub fn new(config: Config) -> Cache {
-        let (position, demand, waiters) = Default::default();
+        let (position, repeats, demand, waiters) = Default::default();
         let buckets = (0..BUCKETS).map(|_| RwLock::default()).collect();
-        Cache(Arc::new(Shared { config, position, buckets, demand, waiters }))
+        Cache(Arc::new(Shared { config, position, buckets, repeats, demand, waiters }))
     }
 
     fn config(&self) -> &Config {

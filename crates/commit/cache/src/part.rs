@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 const MOST_LEADING_FAILURES: usize = limits::KEYS_PER_TURN;
 
 /// What a version takes besides its row's bytes, with its share of the tree.
-const OVERHEAD_BYTES: usize = 160;
+pub const OVERHEAD_BYTES: usize = 160;
 
 #[derive(Default)]
 pub struct Part {

@@ -7,28 +7,28 @@
 //! are, the smaller and quieter a table must be. A gateway that only reads learns how often a table changes by following
 //! it, so many gateways take turns at that. Even a table that never changes costs a batch from each shard for each cut.
 
-use crate::{Config, Usage};
+use crate::part::OVERHEAD_BYTES;
+use crate::repeats::REMEMBERED_MISSES;
+use crate::{Config, Usage, fade};
 use flow::Backoff;
 use protocol::{TableId, Time, limits};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// Applying this many changes costs about as much processor time as one lookup at storage.
-const CHANGES_PER_LOOKUP: u64 = 4;
+pub const CHANGES_PER_LOOKUP: u64 = 4;
 /// A table with no more changes than this is followed however seldom it is read, for the sake of the round trips.
-const NEGLIGIBLE_CHANGES: u64 = 2_000;
+pub const NEGLIGIBLE_CHANGES: u64 = 2_000;
 /// The most changes that the routers stream to all gateways' caches together.
 const MOST_STREAMED_CHANGES: u64 = 250_000;
-/// Each is 256 ranges in a subscription.
-const MOST_TABLES: usize = 128;
 /// Each miss pays for bringing in this much, which costs about as much again. So rows that turn out to be of no use
 /// at worst double the cost of a table's lookups.
-const BYTES_PER_MISS: i64 = 4 << 10;
+pub const BYTES_PER_MISS: i64 = 4 << 10;
 /// So many hits are taken for granted, or a table would be judged before it had a chance.
 const ASSUMED_SUCCESSES: u64 = 8;
 /// A table that was not worth following is left alone for this many reviews, and each further time for twice as long,
 /// up to the square of it.
-const FIRST_BAN_REVIEWS: u32 = 32;
+pub const FIRST_BAN_REVIEWS: u32 = 32;
 /// Each gateway beyond the few lengthens a ban by half of that, but not beyond this.
 const LONGEST_BAN: Duration = Duration::from_secs(600);
 /// For each such gateway, a table that is seldom read must be read on this many more occasions in a minute.
@@ -47,6 +47,8 @@ pub struct Policy {
     reviews_to_wait: u32,
     /// How many gateways there are beyond the few.
     others: u32,
+    /// The misses since the last review that were no repeats.
+    first_misses: u64,
 }
 
 /// Its counts of lookups and changes are of about the last second: each review takes an eighth off them.
@@ -60,6 +62,8 @@ struct Table {
     /// Over about the last minute: at how many reviews that was so, and the changes in the stream.
     lasting_reads: f32,
     lasting_changes: f32,
+    /// About how many of its keys [`Repeats`](crate::repeats::Repeats) remembers.
+    remembered_keys: f32,
     /// Finished fills, and those of them that left no gap beyond their rows.
     fills: u64,
     closing_fills: u64,
@@ -97,6 +101,14 @@ impl Table {
         extrapolate(self.usage.hits, self.usage.lookups()).min(extrapolate(self.closing_fills, self.fills))
     }
 
+    /// Whether its misses repeat so seldom that its rows cannot fit. That shows without a trial.
+    fn is_plainly_scattered(&self, gateways: u64, config: &Config) -> bool {
+        let Usage { misses, repeats, .. } = self.usage;
+        let keys =
+            self.remembered_keys as u128 * u128::from(misses) / u128::from(repeats + ASSUMED_SUCCESSES);
+        !fits(keys * OVERHEAD_BYTES as u128, gateways, config)
+    }
+
     fn ban(&mut self, table: TableId, reason: &str, others: u32, config: &Config, now: Time) {
         let first = config.review_interval * FIRST_BAN_REVIEWS;
         let length = Backoff { first, longest: first * FIRST_BAN_REVIEWS }.after_tries(self.bans);
@@ -105,11 +117,11 @@ impl Table {
         *self = Table { bans: self.bans + 1, banned_until: now + length, ..Table::default() };
     }
 
-    fn fade(&mut self) {
-        let Usage { hits, misses, writes } = &mut self.usage;
-        for count in [hits, misses, writes, &mut self.changes] {
-            *count -= count.div_ceil(8);
-        }
+    /// Other misses have left this share of its `remembered` keys in their places.
+    fn fade(&mut self, remembered: f32) {
+        self.usage.fade();
+        fade(&mut self.changes);
+        self.remembered_keys *= remembered;
         self.credit_bytes -= self.credit_bytes / 8;
         self.lasting_reads += f32::from(std::mem::take(&mut self.is_read));
         for count in [&mut self.lasting_reads, &mut self.lasting_changes] {
@@ -118,7 +130,16 @@ impl Table {
     }
 }
 
+/// Storage pays for each gateway's fills, and each gateway has fewer hits to make up for them.
+fn fits(working_set_bytes: u128, gateways: u64, config: &Config) -> bool {
+    working_set_bytes * u128::from(gateways.pow(2)) <= config.capacity_bytes as u128
+}
+
 impl Policy {
+    pub fn is_among_many(&self) -> bool {
+        self.others > 0
+    }
+
     pub fn is_idle(&self) -> bool {
         self.tables.is_empty()
     }
@@ -141,12 +162,22 @@ impl Policy {
         table.usage.add(usage);
         table.is_read |= usage.lookups() > 0;
         table.credit_bytes += usage.misses as i64 * BYTES_PER_MISS;
+        table.remembered_keys += (usage.misses - usage.repeats) as f32;
+        self.first_misses += usage.misses - usage.repeats;
     }
 
-    pub fn count_change(&mut self, table: TableId) {
+    /// Takes back the misses of a part that is now followed by itself.
+    pub fn discount(&mut self, table: TableId, part: Usage) {
+        if let Some(Table { usage, .. }) = self.tables.get_mut(&table) {
+            usage.misses = usage.misses.saturating_sub(part.misses);
+            usage.repeats = usage.repeats.saturating_sub(part.repeats);
+        }
+    }
+
+    pub fn count_changes(&mut self, table: TableId, count: u64) {
         self.tables.get_mut(&table).into_iter().for_each(|table| {
-            table.changes += 1;
-            table.lasting_changes += 1.0;
+            table.changes += count;
+            table.lasting_changes += count as f32;
         });
     }
 
@@ -155,11 +186,8 @@ impl Policy {
         self.tables.get(&table).is_some_and(has_credit)
     }
 
-    /// Counts what has been brought in. A request costs as much as a miss, even if it brings nothing.
-    pub fn charge_for_fill(&mut self, table: TableId, size_bytes: usize) {
-        if let Some(table) = self.tables.get_mut(&table) {
-            table.credit_bytes -= size_bytes as i64 + BYTES_PER_MISS / 2;
-        }
+    pub fn charge(&mut self, table: TableId, cost_bytes: i64) {
+        self.tables.get_mut(&table).into_iter().for_each(|table| table.credit_bytes -= cost_bytes);
     }
 
     /// Counts a fill that has finished, and whether it `has_closed` its gap.
@@ -170,11 +198,6 @@ impl Policy {
         }
     }
 
-    /// Starts again with no table.
-    pub fn clear(&mut self) {
-        self.tables.clear();
-    }
-
     pub fn review(&mut self, sizes: &BTreeMap<TableId, usize>, gateways: u64, config: &Config, now: Time) {
         let size_of = |table: &TableId| sizes.get(table).copied().unwrap_or(0);
         for (id, table) in self.tables.iter_mut().filter(|(_, table)| table.is_followed) {
@@ -182,9 +205,7 @@ impl Policy {
                 *table = Table::default();
             } else if !table.is_read_enough(gateways) {
                 table.ban(*id, "it changes much more often than it is read", self.others, config, now);
-            } else if table.working_set_bytes(size_of(id)) * u128::from(gateways.pow(2))
-                > config.capacity_bytes as u128
-            {
+            } else if !fits(table.working_set_bytes(size_of(id)), gateways, config) {
                 table.ban(*id, "its lookups are too scattered", self.others, config, now);
             }
         }
@@ -194,7 +215,9 @@ impl Policy {
             self.shed(most_changes, |_, table| table.changes, "the stream is too wide", config, now);
         self.admit(most_changes - changes, gateways, config, now);
 
-        self.tables.values_mut().for_each(Table::fade);
+        let slots = REMEMBERED_MISSES as f32;
+        let remembered = slots / (slots + std::mem::take(&mut self.first_misses) as f32);
+        self.tables.values_mut().for_each(|table| table.fade(remembered));
         self.tables.retain(|_, table| {
             table.is_followed
                 || table.usage.lookups() + table.usage.writes > 0
@@ -246,18 +269,23 @@ impl Policy {
         let admits_slow = self.reviews >= FIRST_BAN_REVIEWS;
         self.reviews *= u32::from(!admits_slow);
         let others = self.others;
+        // Among many gateways a trial is dear, so a table has to show first that its keys are wanted again.
+        let is_busy = |table: &Table| {
+            (if others == 0 { table.usage.lookups() } else { table.usage.wanted() }) >= config.least_lookups
+        };
         let is_candidate = |table: &Table| {
             !table.is_followed
                 && now >= table.banned_until
-                && (table.usage.lookups() >= config.least_lookups
+                && (is_busy(table)
                     || admits_slow
                         && table.is_quiet_and_in_use(config.least_lookups.div_ceil(4).max(2), others))
                 && table.is_read_enough(gateways)
+                && (others == 0 || !table.is_plainly_scattered(gateways, config))
         };
-        let is_urgent = |table: &&Table| is_candidate(table) && table.usage.lookups() >= config.least_lookups;
+        let is_urgent = |table: &&Table| is_candidate(table) && is_busy(table);
         let wanted = self.followed().count() + self.tables.values().filter(is_urgent).count();
-        self.drop_idle(wanted.saturating_sub(MOST_TABLES));
-        let vacancies = MOST_TABLES - self.followed().count();
+        self.drop_idle(wanted.saturating_sub(config.most_tables));
+        let vacancies = config.most_tables - self.followed().count();
         let mut candidates: Vec<_> = self.tables.values_mut().filter(|table| is_candidate(table)).collect();
         candidates
             .sort_by_key(|table| std::cmp::Reverse((table.usage.lookups(), table.lasting_reads as u64)));
@@ -289,7 +317,7 @@ mod tests {
             now = now + config.review_interval;
             policy.count_usage(TABLE, usage);
             (0..usage.misses).for_each(|fill| policy.count_fill(TABLE, fill < closing));
-            (0..usage.writes * gateways).for_each(|_| policy.count_change(TABLE));
+            policy.count_changes(TABLE, usage.writes * gateways);
             policy.review(&[(TABLE, size_bytes)].into(), gateways, &config, now);
             policy.followed().count() == 1
         };
@@ -298,7 +326,10 @@ mod tests {
 
     #[test]
     fn a_small_table_that_is_read_often_is_followed() {
-        assert_eq!(reviews_followed(Usage { hits: 1000, misses: 10, writes: 500 }, 1 << 20, 1), 100);
+        assert_eq!(
+            reviews_followed(Usage { hits: 1000, misses: 10, repeats: 0, writes: 500 }, 1 << 20, 1),
+            100
+        );
     }
 
     #[test]
@@ -310,8 +341,8 @@ mod tests {
         for _ in 0..1000 {
             now = now + config.review_interval;
             for policy in &mut policies {
-                policy.count_usage(TABLE, Usage { hits: 0, misses: 1000, writes: 0 });
-                (0..5_000 * policy.followed().count()).for_each(|_| policy.count_change(TABLE));
+                policy.count_usage(TABLE, Usage { hits: 0, misses: 1000, repeats: 1000, writes: 0 });
+                policy.count_changes(TABLE, 5_000 * policy.followed().count() as u64);
                 policy.take_turns(56, |most| random.random_range(0..=most));
                 policy.review(&BTreeMap::new(), 56, &config, now);
             }
@@ -325,7 +356,10 @@ mod tests {
         let (mut policy, config, mut now) = (Policy::default(), Config::default(), Time::ZERO);
         for review in 0..2000 {
             now = now + config.review_interval;
-            policy.count_usage(TABLE, Usage { hits: u64::from(review % 10 == 0), misses: 0, writes: 0 });
+            policy.count_usage(
+                TABLE,
+                Usage { hits: u64::from(review % 10 == 0), misses: 0, repeats: 0, writes: 0 },
+            );
             policy.review(&BTreeMap::new(), 2, &config, now);
             assert!(review < 1000 || policy.followed().count() == 1, "it is not followed at review {review}");
         }
@@ -339,7 +373,7 @@ mod tests {
                 now = now + config.review_interval;
                 policy.count_usage(
                     TABLE,
-                    Usage { hits: if review < 100 { 8 } else { 0 }, misses: 0, writes: 0 },
+                    Usage { hits: if review < 100 { 8 } else { 0 }, misses: 0, repeats: 0, writes: 0 },
                 );
                 policy.take_turns(gateways, |_| 0);
                 policy.review(&BTreeMap::new(), gateways as u64, &config, now);
@@ -353,39 +387,41 @@ mod tests {
     #[test]
     fn tables_that_are_seldom_read_make_way_for_one_that_is_read_often() {
         let (mut policy, config, mut now) = (Policy::default(), Config::default(), Time::ZERO);
-        let lookups = |misses| Usage { hits: 0, misses, writes: 0 };
+        let lookups = |misses| Usage { hits: 0, misses, repeats: 0, writes: 0 };
         for review in 0..1002 {
             now = now + config.review_interval;
-            for other in (1..=MOST_TABLES as u32).filter(|_| review % 10 == 5) {
+            for other in (1..=config.most_tables as u32).filter(|_| review % 10 == 5) {
                 policy.count_usage(TableId(TABLE.0 + other), lookups(1));
             }
             policy.count_usage(TABLE, lookups(if review >= 1000 { 100 } else { 0 }));
             policy.review(&BTreeMap::new(), 2, &config, now);
         }
-        assert_eq!((policy.followed().next(), policy.followed().count()), (Some(TABLE), MOST_TABLES));
+        assert_eq!((policy.followed().next(), policy.followed().count()), (Some(TABLE), config.most_tables));
     }
 
     #[test]
     fn a_table_that_many_gateways_write_is_never_followed() {
-        assert_eq!(reviews_followed(Usage { hits: 0, misses: 3000, writes: 300 }, 0, 45), 0);
+        assert_eq!(reviews_followed(Usage { hits: 0, misses: 3000, repeats: 0, writes: 300 }, 0, 45), 0);
     }
 
     #[test]
     fn a_large_or_busy_table_is_followed_only_where_gateways_are_few() {
-        let (quiet, busy) =
-            (Usage { hits: 500, misses: 500, writes: 0 }, Usage { hits: 1000, misses: 0, writes: 150 });
+        let (quiet, busy) = (
+            Usage { hits: 500, misses: 500, repeats: 0, writes: 0 },
+            Usage { hits: 1000, misses: 0, repeats: 0, writes: 150 },
+        );
         assert_eq!([1, 13].map(|gateways| reviews_followed(quiet, 4 << 20, gateways)), [100, 3]);
         assert!(reviews_followed(busy, 1 << 10, 13) < 5 && reviews_followed(busy, 1 << 10, 2) == 100);
     }
 
     #[test]
     fn a_small_table_is_not_given_up_for_a_burst_of_misses() {
-        let usage = Usage { hits: 1, misses: 3000, writes: 0 };
+        let usage = Usage { hits: 1, misses: 3000, repeats: 0, writes: 0 };
         assert_eq!(reviews_followed_with_fills(usage, 4 << 20, 1, 1000), 100);
     }
 
     #[test]
     fn a_huge_table_that_is_read_at_random_is_tried_ever_more_seldom() {
-        assert_eq!(reviews_followed(Usage { hits: 1, misses: 3000, writes: 0 }, 4 << 20, 1), 3);
+        assert_eq!(reviews_followed(Usage { hits: 1, misses: 3000, repeats: 0, writes: 0 }, 4 << 20, 1), 3);
     }
 }

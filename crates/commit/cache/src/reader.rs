@@ -1,10 +1,10 @@
 //! One thread's way into the cache. It counts what the thread asks for, and tells the feeder now and then.
 
 use crate::part::{Lack, Part};
-use crate::{Cache, MOST_MISSES, Miss, Usage, table_of};
+use crate::{Cache, MOST_MISSES, Miss, PartId, Usage};
 use bytes::{Bytes, BytesMut};
 use protocol::message::read::{Answer, Lookup};
-use protocol::{Epoch, HashMap, Key, KeyRange, TableId, Time};
+use protocol::{Epoch, HashMap, Key, KeyRange, Time};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -64,7 +64,7 @@ impl Copier {
 pub struct Reader {
     cache: Cache,
     copier: Copier,
-    usage: HashMap<TableId, Usage>,
+    usage: HashMap<PartId, Usage>,
     misses: Vec<Miss>,
     newest: Epoch,
     reported_at: Time,
@@ -114,14 +114,14 @@ impl Reader {
         snapshot: Epoch,
         question: impl FnOnce(&Part, bool, &mut Copier) -> Result<T, Lack>,
     ) -> Found<T> {
-        let Some(table) = table_of(key) else { return Found::Nothing };
+        let Some(id) = PartId::of(key) else { return Found::Nothing };
         self.newest = self.newest.max(snapshot);
-        let usage = self.usage.entry(table).or_default();
+        let usage = self.usage.entry(id).or_default();
         let is_behind = self.cache.position() < snapshot;
-        match self
+        let place = match self
             .cache
-            .bucket(key.bucket())
-            .get(&table)
+            .bucket(id.bucket)
+            .get(&id.table)
             .map(|part| question(part, is_behind, &mut self.copier))
         {
             Some(Ok(_)) if is_behind => return Found::Behind,
@@ -131,19 +131,22 @@ impl Reader {
                 return Found::Answer(answer);
             }
             Some(Err(Lack::Unsuitable)) => return Found::Nothing,
-            Some(Err(Lack::Rows(place))) if self.misses.len() < MOST_MISSES => {
-                self.misses.push(Miss { table, bucket: key.bucket(), place });
-            }
-            _ => {}
-        }
+            Some(Err(Lack::Rows(place))) => Some(place),
+            None => None,
+        };
+        let is_repeat = self.cache.0.repeats.note(key);
         usage.misses += 1;
+        usage.repeats += u64::from(is_repeat);
+        if let Some(place) = place.filter(|_| self.misses.len() < MOST_MISSES) {
+            self.misses.push(Miss { part: id, place, is_repeat });
+        }
         Found::Nothing
     }
 
     /// Whether the cache knows about `key`, and so is likely to answer a lookup of it.
     pub fn has(&self, key: &Key) -> bool {
-        let has = |table| self.cache.bucket(key.bucket()).get(&table).is_some_and(|part| part.covers(key));
-        table_of(key).is_some_and(has)
+        let has = |id: PartId| self.cache.bucket(id.bucket).get(&id.table).is_some_and(|it| it.covers(key));
+        PartId::of(key).is_some_and(has)
     }
 
     pub fn has_reached(&self, epoch: Epoch) -> bool {
@@ -160,7 +163,7 @@ impl Reader {
 
     /// Notes a key that a commit writes. From those, the feeder guesses what a table's stream would cost.
     pub fn count_write(&mut self, key: &Key) {
-        table_of(key).into_iter().for_each(|table| self.usage.entry(table).or_default().writes += 1);
+        PartId::of(key).into_iter().for_each(|part| self.usage.entry(part).or_default().writes += 1);
     }
 
     /// To be called in each of the thread's turns.
@@ -171,7 +174,7 @@ impl Reader {
         }
         self.reported_at = now;
         let mut demand = self.cache.demand();
-        self.usage.drain().for_each(|(table, usage)| demand.usage.entry(table).or_default().add(usage));
+        self.usage.drain().for_each(|(part, usage)| demand.usage.entry(part).or_default().add(usage));
         let room = MOST_MISSES - demand.misses.len();
         demand.misses.extend(self.misses.drain(..).take(room));
         demand.newest = demand.newest.max(self.newest);

@@ -319,6 +319,9 @@ impl Shrinker {
             fill_rows: self.dice.spread(1..=64) as u32,
             ..Default::default()
         };
+        // In half of the runs it follows only single parts.
+        let most_tables = if brisk.fill_rows.is_multiple_of(2) { brisk.most_tables } else { 0 };
+        let brisk = cache::Config { most_tables, hot_lookups: 0, ..brisk };
         shrink! { self, brisk;
             capacity_bytes: count 512..=16_384,
             retention: millis 1..=50,

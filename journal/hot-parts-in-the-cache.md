@@ -1,0 +1,1 @@
+# Hot parts in the cache
