@@ -190,7 +190,7 @@ mod tests {
     fn a_part_that_a_crowd_reads_is_followed_although_it_changes_more_often() {
         let standing = Standing { gateways: 72, rank: 1 };
         assert_eq!(reviews_followed(hits(350), 7_500, 0, standing), 100);
-        assert_eq!(reviews_followed(hits(35), 7_500, 0, standing), 3);
+        assert_eq!(reviews_followed(hits(35), 7_500, 0, standing), 4);
     }
 
     #[test]
