@@ -236,7 +236,8 @@ impl Database {
             let findings = join_all(range.all_replicas().map(ask)).await;
             let lacking = findings.iter().filter(|finding| !holds(finding)).count();
             let silent = findings.iter().filter(|finding| finding.is_none()).count();
-            let answering = range.all_replicas().zip(&findings).filter_map(|(node, it)| it.as_ref().map(|_| node));
+            let answering =
+                range.all_replicas().zip(&findings).filter_map(|(node, it)| it.as_ref().map(|_| node));
             if lacking == findings.len() && has_most(&answering.collect(), &range) {
                 return Safety::Lost;
             } else if lacking > usize::from(range.replicas.len() >= REPLICAS) {

@@ -164,7 +164,9 @@ async fn load_span<S: Source>(
 ) -> Result<()> {
     let (bucket, end, mut last_progress) = (span.keys.start.bucket(), span.keys.end.clone(), None);
     loop {
-        let Some(cursor) = Cursor::look(database, span).await?.filter(|it| it.next < end) else { return Ok(()) };
+        let Some(cursor) = Cursor::look(database, span).await?.filter(|it| it.next < end) else {
+            return Ok(());
+        };
         if let Some(attachment) = cursor.attachment() {
             let epoch = persist(database, async || mark(database).await).await?.epoch;
             settle(database, span, &attachment, epoch).await?;

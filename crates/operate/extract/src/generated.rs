@@ -216,7 +216,8 @@ impl<'a> Maker<'a> {
         encoded.clear();
         self.layout.indexes[0].encode(0, &Value::Int(least), encoded);
         let (beginning, _) = encoded.split_last_chunk::<2>().expect("the id is at least 2¹⁶");
-        let low = Key::ending_in_bucket(beginning, number as u8).context("no id leads to the row's bucket")?;
+        let low =
+            Key::ending_in_bucket(beginning, number as u8).context("no id leads to the row's bucket")?;
         Ok(least + i64::from(low))
     }
 

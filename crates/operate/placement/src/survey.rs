@@ -132,7 +132,10 @@ impl Survey {
     }
 
     pub fn hear_of_congestion(&mut self, node: NodeId) {
-        self.contacts.get_mut(&node).into_iter().for_each(|contact| contact.congested_rounds = ROUNDS_OF_CONGESTION);
+        self.contacts
+            .get_mut(&node)
+            .into_iter()
+            .for_each(|contact| contact.congested_rounds = ROUNDS_OF_CONGESTION);
     }
 
     pub fn is_congested(&self, node: NodeId) -> bool {

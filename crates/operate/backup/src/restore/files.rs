@@ -163,7 +163,12 @@ pub(super) async fn advance(database: &Database, span: &Span, attachment: &Attac
 
 /// Waits until the rows that were attached by `epoch` are safe, and moves the cursor past them. False if they are lost or
 /// the claim has gone.
-pub(super) async fn settle(database: &Database, span: &Span, attachment: &Attachment, epoch: Epoch) -> Result<bool> {
+pub(super) async fn settle(
+    database: &Database,
+    span: &Span,
+    attachment: &Attachment,
+    epoch: Epoch,
+) -> Result<bool> {
     let sender = FileSender::patient(database);
     let ask = async || sender.is_attached_safely(&attachment.keys, epoch).await;
     let is_safe = persist_for(REPLICAS_TIME, database, ask).await?;

@@ -150,7 +150,8 @@ pub fn generate(cluster: &Cluster, filler: &dyn Filler, part: usize, parts: usiz
 /// In the order in which to load them: a span of every bucket, and then another. All tables grow throughout, so placement
 /// takes no large one for small. The hot ones come once their ranges have had time to move, and leave time to warm the stores.
 fn spans_of(starts: &[Key], first_cold: Option<TableId>) -> Vec<Span> {
-    let mut order = Vec::from_iter((0..starts.len()).flat_map(|it| (0..=u8::MAX).map(move |bucket| (it, bucket))));
+    let mut order =
+        Vec::from_iter((0..starts.len()).flat_map(|it| (0..=u8::MAX).map(move |bucket| (it, bucket))));
     order.sort_by_key(|&(number, bucket)| {
         let is_hot = first_cold.is_some_and(|edge| starts[number].first_table() < edge);
         (if is_hot { usize::MAX / 2 + 2 } else { number.reverse_bits() }, number, position_of(bucket))
@@ -171,7 +172,9 @@ fn owner_of(place: usize, parts: usize) -> usize {
 async fn await_tier(database: &Database, span: &Span) {
     let is_misplaced = |topology: &Topology| {
         let mut replicas = topology.ranges.get(&span.keys.start).1.replicas.iter();
-        topology.tier_edges.tier_at(&span.keys.start) == Tier::Hot && replicas.any(|it| topology.is_cold(*it)) && topology.has_tiers()
+        topology.tier_edges.tier_at(&span.keys.start) == Tier::Hot
+            && replicas.any(|it| topology.is_cold(*it))
+            && topology.has_tiers()
     };
     let until = database.now() + PATIENCE;
     while is_misplaced(&database.topology()) && database.now() < until {
@@ -212,7 +215,13 @@ impl<'a> Work<'a> {
     }
 
     /// Refills the queue whenever it has fewer than `least`, until all of `watched` is loaded.
-    async fn watch(&self, database: &Database, watched: Vec<Offer<'a>>, part: usize, least: usize) -> Result<()> {
+    async fn watch(
+        &self,
+        database: &Database,
+        watched: Vec<Offer<'a>>,
+        part: usize,
+        least: usize,
+    ) -> Result<()> {
         let mut watched = Vec::from_iter(watched.into_iter().map(|offer| (offer, Instant::now())));
         // In an order of its own, so that helpers seldom want the same span.
         watched.sort_by_cached_key(|(offer, _)| xxh3_64_with_seed(&offer.span.cursor, part as u64));
@@ -231,7 +240,8 @@ impl<'a> Work<'a> {
                 }
                 Cursor::from_row(&offer.row).next < offer.span.keys.end
             });
-            let free = watched.iter().filter(|(offer, since)| offer.is_untouched() || asked >= *since + PATIENCE);
+            let free =
+                watched.iter().filter(|(offer, since)| offer.is_untouched() || asked >= *since + PATIENCE);
             *self.queue() = free.map(|(offer, _)| offer.clone()).collect();
         }
         Ok(())
@@ -284,7 +294,12 @@ impl<'a> Work<'a> {
 
     /// Changes the row of a span's cursor, if it `is_expected`, to show the other parts that somebody is at work there.
     /// Without files there is no need, since the cursor then moves all the time.
-    async fn mark(&self, database: &Database, span: &Span, is_expected: impl Fn(&Bytes) -> bool) -> Result<bool> {
+    async fn mark(
+        &self,
+        database: &Database,
+        span: &Span,
+        is_expected: impl Fn(&Bytes) -> bool,
+    ) -> Result<bool> {
         let mark = async || {
             let transaction = database.begin(Isolation::Snapshot);
             let row = transaction.get(std::slice::from_ref(&span.cursor), REQUIRED).await?.remove(0);
@@ -292,7 +307,8 @@ impl<'a> Work<'a> {
             if self.builder.is_some() {
                 let (mut cursor, sign) = (Cursor::from_row(&row), xxh3_64(&row).to_be_bytes());
                 cursor.claim.get_or_insert_default();
-                transaction.put(span.cursor.clone(), row::from_cells(cursor.cells().chain([Cell::Bytes(&sign)])))?;
+                transaction
+                    .put(span.cursor.clone(), row::from_cells(cursor.cells().chain([Cell::Bytes(&sign)])))?;
             }
             transaction.commit().await.map(|_| true)
         };

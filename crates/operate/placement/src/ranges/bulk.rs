@@ -72,7 +72,8 @@ pub fn even_out(draft: &mut Draft, history: &mut History) {
         |node: &NodeId| (*node, history.uneven_rounds.get(node).map_or(1, |rounds| rounds.saturating_add(1)));
     history.uneven_rounds = uneven.iter().map(streak).collect();
     // Compaction that is behind explains a modest difference for a while. It does not explain a new node.
-    let has_lasted = |node: &NodeId| history.uneven_rounds[node] >= draft.rounds_until_tidied(deviation(node));
+    let has_lasted =
+        |node: &NodeId| history.uneven_rounds[node] >= draft.rounds_until_tidied(deviation(node));
     if !uneven.iter().any(|node| deviation(node) > 2.0 * margin || has_lasted(node)) {
         return;
     }

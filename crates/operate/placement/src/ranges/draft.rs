@@ -176,14 +176,16 @@ impl<'a> Draft<'a> {
 
     /// Whether most nodes are congested, late or behind.
     pub fn is_overloaded(&self) -> bool {
-        let is_strained = |node: &NodeId| self.survey.is_congested(*node) || self.survey.load(*node).is_none();
+        let is_strained =
+            |node: &NodeId| self.survey.is_congested(*node) || self.survey.load(*node).is_none();
         2 * self.staying().filter(is_strained).count() > self.staying().count()
     }
 
     /// For how many rounds a reason must have lasted, before so many bytes are copied only to make things neat or even.
     pub fn rounds_until_tidied(&self, size_bytes: f64) -> u32 {
         let is_read = self.mean_reads >= self.config.least_excess_reads as f64;
-        let more = if is_read { (size_bytes / self.range_bytes / UNNOTICED_SHARE).min(MOST_DELAY) } else { 0.0 };
+        let more =
+            if is_read { (size_bytes / self.range_bytes / UNNOTICED_SHARE).min(MOST_DELAY) } else { 0.0 };
         self.config.rounds_until_cool.saturating_mul(1 + more as u32)
     }
 

@@ -95,8 +95,7 @@ fn rows_appear_at_the_epoch_of_their_attachment_and_the_marker_stays() {
     cluster.block_on(async {
         let attachment = send_all(&database).await;
         assert_eq!(read_now(&database).await, []);
-        let epoch =
-            attach(&database, &Span::bucket(0), &at_first(), &attachment).await.unwrap().unwrap();
+        let epoch = attach(&database, &Span::bucket(0), &at_first(), &attachment).await.unwrap().unwrap();
         assert_eq!(read(&database, epoch).await, rows());
         assert_eq!(read(&database, Epoch(epoch.0 - 1)).await, []);
         assert!(database.is_attached_safely(&span(), epoch).await.unwrap());
@@ -112,8 +111,7 @@ fn a_file_that_every_replica_has_forgotten_is_built_again() {
     replicas.iter().for_each(|node| cluster.rows_of(*node).lose_kept_files());
     cluster.restart(Role::Storage);
     cluster.block_on(async {
-        let epoch =
-            attach(&database, &Span::bucket(0), &at_first(), &attachment).await.unwrap().unwrap();
+        let epoch = attach(&database, &Span::bucket(0), &at_first(), &attachment).await.unwrap().unwrap();
         assert!(!database.is_attached_safely(&span(), epoch).await.unwrap());
         load(&database).await;
         assert_eq!(read_now(&database).await, rows());
