@@ -226,6 +226,11 @@ pub trait Engine: Sized + 'static {
     /// Removes what saving `epoch` has left, which must not be open.
     fn discard_saved(&mut self, epoch: Epoch);
 
+    /// The part of its memory that it has no use for at its present size, and leaves to the index.
+    fn spare_bytes(&self) -> usize {
+        0
+    }
+
     /// What its own caches and write buffers hold.
     fn memory_bytes(&self) -> u64 {
         0

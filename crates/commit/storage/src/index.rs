@@ -68,7 +68,9 @@ pub struct Index<S> {
     /// A key of each block that has entries to drop once a stamp has been flushed. The write buffer bounds it.
     littered: VecDeque<(Stamp, Key)>,
     cache: Cache,
+    /// Its own, and what the engine spares.
     cache_bytes: usize,
+    own_cache_bytes: usize,
     flushes: Flushes<S>,
     growth: Growth,
     /// The engine's newest snapshot. `None` while the index is closed.
@@ -93,6 +95,7 @@ impl<S> Index<S> {
             littered,
             cache,
             cache_bytes: config.cache_bytes,
+            own_cache_bytes: config.cache_bytes,
             flushes: Flushes::new(config.write_buffer_bytes),
             growth: Growth::default(),
             base: None,
@@ -252,10 +255,11 @@ impl<S> Index<S> {
 
     fn split_at(&mut self, bound: &Key) {
         let leaf = self.tree.leaf(bound, false);
-        if let Some(after) = leaf.block.sweep_after.filter(|_| leaf.start != bound) {
-            self.littered.extend([(after, leaf.start.clone()), (after, bound.clone())]);
-        }
+        let littered_start = (leaf.block.sweep_after.is_some() && leaf.start != bound).then(|| leaf.start.clone());
         self.tree.split_at(bound);
+        for start in littered_start.iter().flat_map(|start| [start, bound]) {
+            self.littered.extend(self.tree.block(start).sweep_after.map(|after| (after, start.clone())));
+        }
     }
 
     /// Whether the tree has a row or a deletion among `keys`.

@@ -65,8 +65,13 @@ impl Pace {
         if now < self.has_clients_until { self.rest } else { Duration::ZERO }
     }
 
-    pub fn rest_of_warming(&self) -> Duration {
-        WARMING_FACTOR * self.rest
+    pub fn rest_of_warming(&self, now: Time) -> Duration {
+        WARMING_FACTOR * self.rest_of_copies(now)
+    }
+
+    /// Whether work that nobody has asked for should wait.
+    pub fn must_yield(&self, now: Time) -> bool {
+        self.is_short_of_time && now < self.has_clients_until
     }
 }
 

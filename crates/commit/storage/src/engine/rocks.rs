@@ -12,7 +12,9 @@ mod kept;
 mod lending;
 mod long;
 mod manifest;
+mod merging;
 mod pool;
+mod reused;
 mod saved;
 mod scratch;
 mod unlisted;
@@ -30,8 +32,10 @@ use compaction::{Compaction, Settings};
 pub use file::{RocksFile, pack_file};
 use kept::KeptFiles;
 use long::{Family, STAND_IN, Staged};
+use merging::Merging;
 use pool::Pool;
 use protocol::{Epoch, FileId, Key, KeyRange};
+use reused::ReusedIterator;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, ChecksumType, DBCompressionType, DEFAULT_COLUMN_FAMILY_NAME,
     DataBlockIndexType, ErrorKind, FlushOptions, IngestExternalFileOptions, LogLevel, Options, ReadOptions,
@@ -39,7 +43,7 @@ use rocksdb::{
 };
 use saved::Saved;
 use scratch::ScratchFile;
-use std::ops::ControlFlow::{self, Break};
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
@@ -98,9 +102,15 @@ pub struct Rocks {
     memory_bytes: u64,
     /// Whether the store has outgrown its memory.
     is_large: bool,
+    /// What its block cache goes without.
+    spare_bytes: usize,
     compaction: Compaction,
+    merging: Merging,
     disk_readers: Pool,
     waits: Arc<DiskWaits>,
+    iterator: Arc<ReusedIterator>,
+    /// How many it has made, which tells them apart.
+    snapshots: u64,
     /// Without them, jobs for the background are run at once.
     scanners: Option<Pool>,
     saved: Saved,
@@ -173,9 +183,13 @@ impl Rocks {
             is_congested: false,
             memory_bytes: memory_bytes as u64,
             is_large: false,
+            spare_bytes: 0,
             compaction: Compaction::default(),
+            merging: Merging::default(),
             disk_readers: Pool::new("disk reader", DISK_READERS, 0),
             waits: Arc::new(DiskWaits::new()),
+            iterator: Arc::default(),
+            snapshots: 0,
             scanners: None,
             files_begun: 0,
             has_damaged_file: false,
@@ -244,6 +258,7 @@ impl Rocks {
 
     fn close(&mut self) {
         self.staged = Staged::default();
+        self.iterator.discard();
         self.await_threads();
         self.saved.wait();
         if let Some(database) = self.database.take() {
@@ -255,6 +270,7 @@ impl Rocks {
     fn await_threads(&mut self) {
         self.await_writer();
         _ = self.tuning.take().map(JoinHandle::join);
+        self.database.as_ref().inspect(|database| self.merging.stop(database));
     }
 
     /// Its job tells how it went.
@@ -288,9 +304,22 @@ impl Rocks {
             // Until something is known of the page cache, its reads are taken to need the disk.
             self.waits.abstain_for(protocol::timing::IDLE_TIMEOUT);
         }
+        // The index has a row a few times sooner than the block cache does. So a small store keeps little more here than its
+        // filters, its indexes and its newest files.
+        let most_cached = block_cache_bytes(self.memory_bytes as usize);
+        let row_bytes = self.size_bytes(&KeyRange::all());
+        let cached = (row_bytes as usize / 2).clamp(most_cached / 3, most_cached);
+        if std::mem::replace(&mut self.spare_bytes, most_cached - cached) != most_cached - cached {
+            extensions::resize_cache(self.database(), cached);
+        }
+        let files = self.database().property_value(properties::num_files_at_level(0))?;
+        let files = files.and_then(|files| files.parse().ok()).unwrap_or(0);
+        let is_sound = !self.has_damaged_file && self.unopened_file.is_none();
+        let wants_merge = is_sound && self.compaction.wants_merge(files, row_bytes < self.memory_bytes / 4);
+        let is_due = self.merging.review(&self.database().clone(), stored_bytes, wants_merge)?;
         let is_disk_short = || has_less_free(&self.directory, 2 * reserve_bytes(stored_bytes));
         if let Some(Settings { level_zero_files, long_level_zero_files, rewrite_delay }) =
-            self.compaction.review(stored_bytes, stored_bytes < self.memory_bytes / 4, is_disk_short)
+            self.compaction.review(stored_bytes, is_due, is_disk_short)
         {
             let database = self.database().clone();
             let (files, seconds) = (level_zero_files.to_string(), rewrite_delay.as_secs().to_string());
@@ -394,6 +423,10 @@ pub fn write_buffer_bytes(memory_bytes: usize) -> usize {
     (memory_bytes / 8).clamp(2 * MIB, 128 * MIB)
 }
 
+fn block_cache_bytes(memory_bytes: usize) -> usize {
+    memory_bytes.saturating_sub(2 * write_buffer_bytes(memory_bytes)).max(MIB)
+}
+
 fn cold(options: &mut Options) -> Result<Options> {
     let by_name = COLD_COMPRESSION.map(|(name, value)| format!("{name}={value}")).join(";");
     Ok(options.get_options_from_string(by_name)?)
@@ -417,7 +450,7 @@ fn options(memory_bytes: usize) -> Options {
         format!("{uncache};{REWRITE_DELAY}={delay};memtable_max_range_deletions={MOST_RANGE_DELETIONS}");
     let mut options = Options::default();
     options.set_block_based_table_factory(&table);
-    let cache_bytes = memory_bytes.saturating_sub(2 * write_buffer).max(MIB);
+    let cache_bytes = block_cache_bytes(memory_bytes);
     let options = options.get_options_from_string(format!("{by_name};{}", extensions::options(cache_bytes)));
     let mut options = options.expect("RocksDB has these options");
     options.create_if_missing(true);
@@ -429,6 +462,7 @@ fn options(memory_bytes: usize) -> Options {
     options.set_allow_concurrent_memtable_write(false);
     options.set_max_bytes_for_level_base(4 * write_buffer as u64);
     options.set_target_file_size_base(write_buffer.clamp(16 * MIB, 64 * MIB) as u64);
+    options.set_level_zero_file_num_compaction_trigger(Compaction::AT_FIRST.level_zero_files);
     options.set_level_zero_slowdown_writes_trigger(2 * CONGESTED_FILES);
     options.set_level_zero_stop_writes_trigger(3 * CONGESTED_FILES);
     options.set_max_background_jobs(compaction_threads(memory_bytes) + 1);
@@ -467,7 +501,13 @@ impl Engine for Rocks {
     fn commit(&mut self) -> Result<RocksSnapshot> {
         std::mem::take(&mut self.staged).write(self.database(), &self.unlogged)?;
         let owned = Owned::new(self.database().clone(), |database| database.snapshot());
-        Ok(RocksSnapshot { owned, waits: self.waits.clone() })
+        self.snapshots += 1;
+        Ok(RocksSnapshot {
+            owned,
+            number: self.snapshots,
+            waits: self.waits.clone(),
+            iterator: self.iterator.clone(),
+        })
     }
 
     fn batch_writer(&mut self) -> RocksWriter {
@@ -557,6 +597,7 @@ impl Engine for Rocks {
     fn is_congested(&mut self) -> Result<bool> {
         self.check_background()?;
         self.adapt_to_size()?;
+        self.iterator.discard();
         // Once it is behind, it waits for every flush, or `is_flushed` might never see them all done.
         let most_unflushed = if self.is_congested { 0 } else { WRITE_BUFFERS - 3 };
         let needs_compaction = self.property(properties::ESTIMATE_PENDING_COMPACTION_BYTES)?
@@ -643,6 +684,10 @@ impl Engine for Rocks {
         self.saved.discard(epoch);
     }
 
+    fn spare_bytes(&self) -> usize {
+        self.spare_bytes
+    }
+
     fn memory_bytes(&self) -> u64 {
         let parts = [properties::BLOCK_CACHE_USAGE, properties::SIZE_ALL_MEM_TABLES];
         parts.into_iter().flat_map(|part| self.property_by_family(part)).flatten().sum()
@@ -713,7 +758,9 @@ self_cell::self_cell! {
 
 pub struct RocksSnapshot {
     owned: Owned,
+    number: u64,
     waits: Arc<DiskWaits>,
+    iterator: Arc<ReusedIterator>,
 }
 
 impl RocksSnapshot {
@@ -721,20 +768,9 @@ impl RocksSnapshot {
         self.owned.borrow_owner()
     }
 
-    fn read_with<T>(&self, effort: Effort, read: impl FnOnce(ReadOptions) -> T) -> T {
-        let mut options = ReadOptions::default();
-        if effort != Effort::Any {
-            options.set_max_skippable_internal_keys(MOST_SKIPPED_KEYS);
-        }
-        if effort != Effort::Memory {
-            return read(options);
-        }
-        self.waits.watch(|must_avoid_files| {
-            if must_avoid_files {
-                options.set_read_tier(ReadTier::BlockCache);
-            }
-            read(options)
-        })
+    /// Runs `read`, and tells it whether it must keep off the files.
+    fn read_with<T>(&self, effort: Effort, read: impl FnOnce(bool) -> T) -> T {
+        if effort == Effort::Memory { self.waits.watch(read) } else { read(false) }
     }
 
     fn long_value(&self, key: &[u8], effort: Effort) -> Result<rocksdb::DBPinnableSlice<'_>> {
@@ -750,9 +786,19 @@ impl RocksSnapshot {
         &self,
         keys: &KeyRange,
         walk: Walk,
-        visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<()> {
-        let read = |mut options: ReadOptions| {
+        let read = |must_avoid_files: bool| {
+            let is_short = walk.effort == Effort::Memory && !walk.bulk && !walk.checks_files;
+            let rest;
+            let keys = if is_short && !walk.reverse && !must_avoid_files {
+                let Continue(left) = self.iterator.walk(self, keys, &mut visit) else { return Ok(()) };
+                rest = left;
+                &rest
+            } else {
+                keys
+            };
+            let mut options = read_options(walk.effort, must_avoid_files);
             options.fill_cache(!walk.bulk);
             let read = || walk_through(self.owned.borrow_dependent(), options, keys, walk.reverse, visit);
             if walk.checks_files { extensions::past_the_cache(read) } else { read() }
@@ -764,8 +810,9 @@ impl RocksSnapshot {
 
 impl Snapshot for RocksSnapshot {
     fn get_with(&self, key: &[u8], effort: Effort) -> Result<Option<Bytes>> {
-        let value =
-            self.read_with(effort, |options| self.owned.borrow_dependent().get_pinned_opt(key, options));
+        let value = self.read_with(effort, |must_avoid_files| {
+            self.owned.borrow_dependent().get_pinned_opt(key, read_options(effort, must_avoid_files))
+        });
         let value = match value.map_err(|error| Error::from(error).during(FailedRead::Key(key.into())))? {
             Some(value) if *value == *STAND_IN => Some(self.long_value(key, effort)?),
             short => short,
@@ -817,6 +864,17 @@ impl Snapshot for RocksSnapshot {
     ) -> Result<()> {
         self.walk(keys, walk, |key, value| visit(key, Some(value).filter(|value| *value != STAND_IN)))
     }
+}
+
+fn read_options(effort: Effort, must_avoid_files: bool) -> ReadOptions {
+    let mut options = ReadOptions::default();
+    if effort != Effort::Any {
+        options.set_max_skippable_internal_keys(MOST_SKIPPED_KEYS);
+    }
+    if must_avoid_files {
+        options.set_read_tier(ReadTier::BlockCache);
+    }
+    options
 }
 
 fn walk_through(

@@ -1,6 +1,9 @@
 //! A leaf of the tree: the newest versions of some neighbouring keys.
+//!
+//! Most rows in a cache were read from the engine together, so they share a stamp and have no link. Such a *plain* entry has only
+//! the lengths of its key and of its row before them, in a byte each. Any other is a zero, and then the [`Entry`] in full.
 
-use super::entry::{Entry, Stamp, Value};
+use super::entry::{Entry, Link, Stamp, Value};
 use super::slots::Slots;
 use protocol::KeyRange;
 use std::cell::Cell;
@@ -22,6 +25,8 @@ pub struct Block {
     packed_bytes: u32,
     /// How many entries are not deletions.
     rows: u16,
+    /// The stamp of its plain entries.
+    filled: Stamp,
     /// No entry has a later stamp.
     pub newest: Stamp,
     pub was_read: Cell<bool>,
@@ -52,7 +57,31 @@ impl Block {
 
     #[inline]
     pub fn entry(&self, index: usize) -> Entry<'_> {
-        Entry::read(&self.heap[self.slots.payload(index)..])
+        match &self.heap[self.slots.payload(index)..] {
+            [key_length @ 1..=u8::MAX, row_length, rest @ ..] => {
+                let (key, rest) = rest.split_at((*key_length).into());
+                let value = Value::Row(&rest[..(*row_length).into()]);
+                Entry { key, stamp: self.filled, link: Link::NONE, value }
+            }
+            full => Entry::read(&full[1..]),
+        }
+    }
+
+    /// The lengths of its key and of its row, if it can be a plain entry here.
+    #[inline]
+    fn plain_lengths(&self, entry: &Entry) -> Option<[u8; 2]> {
+        let is_plain = entry.link == Link::NONE && entry.stamp == self.filled && !entry.key.is_empty();
+        let (true, Value::Row(row)) = (is_plain, entry.value) else { return None };
+        Some([entry.key.len().try_into().ok()?, row.len().try_into().ok()?])
+    }
+
+    /// What `entry` takes here.
+    #[inline]
+    fn bytes_of(&self, entry: &Entry) -> usize {
+        match self.plain_lengths(entry) {
+            Some(lengths) => lengths.len() + entry.key.len() + entry.row().len(),
+            None => 1 + entry.size_bytes(),
+        }
     }
 
     pub fn entries(&self) -> impl DoubleEndedIterator<Item = Entry<'_>> + Clone {
@@ -107,7 +136,7 @@ impl Block {
                     && self.slots.admits(entry.key) =>
             {
                 let (spare, bytes) = Self::room(self.len(), self.heap.len(), self.spare_for(index));
-                self.heap.reserve_exact(entry.size_bytes() + bytes);
+                self.heap.reserve_exact(self.bytes_of(&entry) + bytes);
                 self.slots.reserve(1 + spare);
                 self.insert(index, entry);
             }
@@ -116,19 +145,24 @@ impl Block {
     }
 
     fn has_room_for(&self, entry: &Entry) -> bool {
-        self.heap.len() + entry.size_bytes() <= self.heap.capacity()
+        self.heap.len() + self.bytes_of(entry) <= self.heap.capacity()
     }
 
     #[inline]
     fn insert(&mut self, index: usize, entry: Entry) {
         self.slots.insert(index, entry.key, self.heap.len());
-        entry.append_to(&mut self.heap);
+        if let Some(lengths) = self.plain_lengths(&entry) {
+            [&lengths[..], entry.key, entry.row()].into_iter().for_each(|it| self.heap.extend_from_slice(it));
+        } else {
+            self.heap.push(0);
+            entry.append_to(&mut self.heap);
+        }
         self.count(&entry);
     }
 
     #[inline]
     fn count(&mut self, entry: &Entry) {
-        self.packed_bytes += entry.size_bytes() as u32;
+        self.packed_bytes += self.bytes_of(entry) as u32;
         self.rows += u16::from(entry.value != Value::Deleted);
         self.newest = self.newest.max(entry.stamp);
     }
@@ -136,14 +170,20 @@ impl Block {
     #[inline]
     fn replace(&mut self, index: usize, entry: Entry) {
         let old = self.entry(index);
-        let (old_bytes, was_row) = (old.size_bytes(), old.value != Value::Deleted);
-        if entry.size_bytes() > old_bytes && !self.has_room_for(&entry) {
-            return self.splice(index..index + 1, entry);
+        let (old_bytes, was_row) = (self.bytes_of(&old), old.value != Value::Deleted);
+        let are_both_full = self.plain_lengths(&old).or(self.plain_lengths(&entry)).is_none();
+        let fits_in_place = are_both_full && self.bytes_of(&entry) <= old_bytes;
+        if !fits_in_place && !self.has_room_for(&entry) {
+            // To copy the heap is far quicker than to pack it afresh, which can wait until a quarter is waste.
+            if self.heap.len() - self.packed_bytes as usize + old_bytes > self.heap.len() / 4 {
+                return self.splice(index..index + 1, entry);
+            }
+            self.heap.reserve_exact(self.bytes_of(&entry) + (self.heap.len() / 8).min(MOST_SPARE_BYTES));
         }
         self.packed_bytes -= old_bytes as u32;
         self.rows -= u16::from(was_row);
-        if entry.size_bytes() <= old_bytes {
-            entry.overwrite(&mut self.heap[self.slots.payload(index)..]);
+        if fits_in_place {
+            entry.overwrite(&mut self.heap[self.slots.payload(index) + 1..]);
             self.count(&entry);
         } else {
             self.slots.remove(index);
@@ -178,7 +218,9 @@ impl Block {
         let mut block =
             Block { is_complete, since, sweep_after, was_read: self.was_read.clone(), ..Block::default() };
         if let (Some(first), Some(last)) = (entries.clone().next(), entries.clone().next_back()) {
-            let (count, bytes) = entries.clone().fold((0, 0), |sum, it| (sum.0 + 1, sum.1 + it.size_bytes()));
+            block.filled = entries.clone().find(|it| it.link == Link::NONE).unwrap_or(first).stamp;
+            let (count, bytes) =
+                entries.clone().fold((0, 0), |sum, it| (sum.0 + 1, sum.1 + block.bytes_of(&it)));
             let (spare, spare_bytes) = Self::room(count, bytes, spare);
             block.slots = Slots::between(first.key, last.key, count + spare);
             block.heap = Vec::with_capacity(bytes + spare_bytes);
@@ -220,7 +262,13 @@ impl Block {
     /// Takes off the keys from `start` on.
     pub fn split_off(&mut self, start: &[u8]) -> Block {
         let middle = self.search(start).unwrap_or_else(|index| index);
-        let part = |indexes: Range<usize>| self.with(indexes.map(|index| self.entry(index)), 0);
+        let part = |indexes: Range<usize>| {
+            let mut part = self.with(indexes.map(|index| self.entry(index)), 0);
+            // Or else all the blocks that a long fill splits off would be swept for nothing.
+            let may_be_litter = |entry: Entry| !matches!(entry.value, Value::Row(_));
+            part.sweep_after = part.sweep_after.filter(|_| part.entries().any(may_be_litter));
+            part
+        };
         let upper = part(middle..self.len());
         *self = part(0..middle);
         upper

@@ -20,8 +20,10 @@ use std::sync::mpsc::{Receiver, TryRecvError, sync_channel};
 
 /// A fill costs as much as a few misses, so one miss in so many makes one. Whatever is hot soon gets in.
 const MISSES_PER_FILL: u64 = 4;
-/// While the cache is full, or the store is short of time.
+/// While the cache is full or dwarfed, or the store is short of time.
 const MISSES_PER_FILL_WHEN_FULL: u64 = 64;
+/// A store whose files take this many times as much *dwarfs* its cache. Few of the neighbours of a miss will ever be read.
+const DWARFING: u64 = 2;
 const FILL_ROWS: usize = 32;
 /// A fill also ends after the bytes, or the bounds, of so many blocks.
 const FILL_BLOCKS: usize = 8;
@@ -45,6 +47,8 @@ pub struct Cache {
     fills: Vec<(u64, Receiver<Result<Fill>>)>,
     pub misses: Cell<u64>,
     is_short_of_time: bool,
+    is_dwarfed: bool,
+    next_measurement: Time,
     next_wide_fill: Time,
     /// Rows from this key on may be cold. They can be read once the stamp has been flushed.
     cold: Option<(Key, Stamp)>,
@@ -83,7 +87,7 @@ impl Fill {
     /// Reads a few rows from the start of `keys`.
     fn read(keys: &KeyRange, engine: &impl Snapshot, most: PageLimit, effort: Effort) -> Result<Fill> {
         let mut fill = Fill::empty(keys);
-        engine.skim(keys, Walk { effort, ..Walk::default() }, |key, row| {
+        engine.skim(keys, Walk { effort, bulk: most.rows > FILL_ROWS, ..Walk::default() }, |key, row| {
             if fill.rows.len() == most.rows || fill.bytes.len() > most.bytes {
                 fill.keys.end = key.into();
                 return Break(());
@@ -112,6 +116,7 @@ impl<S: Snapshot + Send + Sync + 'static> Index<S> {
         context: &Context,
     ) -> Result<()> {
         self.cache.is_short_of_time = pace.is_short_of_time;
+        self.cache_bytes = self.own_cache_bytes + engine.spare_bytes();
         for (base_number, receiver) in std::mem::take(&mut self.cache.fills) {
             match receiver.try_recv() {
                 // After a flush, the tree may have let go of writes that those rows lack.
@@ -120,12 +125,17 @@ impl<S: Snapshot + Send + Sync + 'static> Index<S> {
                 Err(TryRecvError::Empty) => self.cache.fills.push((base_number, receiver)),
             }
         }
+        if !self.cache.wishes.get_mut().is_empty() && context.now >= self.cache.next_measurement {
+            self.cache.is_dwarfed = engine.size_bytes(&KeyRange::all()) / DWARFING > self.cache_bytes as u64;
+            self.cache.next_measurement = context.now + timing::RENEWAL_INTERVAL;
+        }
         while let Some(start) = self.cache.wishes.get_mut().pop() {
             let Some(run) = held.around(&start) else { continue };
             let onward = KeyRange { start, end: run.end.clone() };
             let Some(keys) = self.incomplete_part(&onward, FILL_BLOCKS) else { continue };
             let is_half_empty = self.tree.memory_bytes() < self.cache_bytes / 2;
             if self.widening() > 1
+                && !self.cache.is_dwarfed
                 && (is_half_empty || self.cache.unasked_fills > 0)
                 && self.cache.fills.len() < MOST_WIDE_FILLS
                 && context.now >= self.cache.next_wide_fill
@@ -156,7 +166,7 @@ impl<S: Snapshot + Send + Sync + 'static> Index<S> {
             return Time::NEVER;
         } else if context.now < self.cache.next_wide_fill {
             return self.cache.next_wide_fill;
-        } else if pace.is_short_of_time {
+        } else if pace.must_yield(context.now) {
             return context.now + timing::REVIEW_INTERVAL;
         }
         // Of a store that is far larger than its cache, only readers can tell which rows are worth having.
@@ -194,7 +204,7 @@ impl<S: Snapshot + Send + Sync + 'static> Index<S> {
         context: &Context,
     ) -> bool {
         let Some(keys) = self.incomplete_part(keys, self.widening() * FILL_BLOCKS) else { return false };
-        self.cache.next_wide_fill = context.now + pace.rest_of_warming();
+        self.cache.next_wide_fill = context.now + pace.rest_of_warming(context.now);
         engine.run_in_background(self.fill_job(keys, self.widening(), context));
         true
     }
@@ -256,7 +266,7 @@ impl<S> Index<S> {
     pub(super) fn note_miss(&self, key: &[u8]) {
         let (misses, mut wishes) = (&self.cache.misses, self.cache.wishes.borrow_mut());
         misses.update(|misses| misses + 1);
-        let interval = if self.is_cache_full() || self.cache.is_short_of_time {
+        let interval = if self.is_cache_full() || self.cache.is_dwarfed || self.cache.is_short_of_time {
             MISSES_PER_FILL_WHEN_FULL
         } else {
             MISSES_PER_FILL

@@ -1,4 +1,4 @@
-//! One version of one key, in the form that blocks, the write log and history files share.
+//! One version of one key, in the form that the write log and history files share, and blocks for what has been written.
 
 use protocol::Epoch;
 
@@ -60,7 +60,7 @@ const DELETED: usize = (1 << 24) - 1;
 const APART: usize = DELETED - 1;
 
 impl<'a> Entry<'a> {
-    fn row(&self) -> &'a [u8] {
+    pub fn row(&self) -> &'a [u8] {
         if let Value::Row(row) = self.value { row } else { &[] }
     }
 

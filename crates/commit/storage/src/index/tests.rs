@@ -240,3 +240,24 @@ fn an_idle_store_warms_itself_as_far_as_its_rows_fit() {
     assert_eq!(rows_warmed(8 << 20), 20_000);
     assert!((10_000..20_000).contains(&rows_warmed(3 << 20)));
 }
+
+#[test]
+fn a_narrow_row_that_was_read_in_takes_little_more_than_its_bytes_and_is_not_swept() {
+    let (mut index, mut engine) = open(&Config::default());
+    let row = |number: u64| (Key::from(&number.to_be_bytes()[..]), Bytes::from(vec![number as u8; 12]));
+    let (rows, mut file) = (Vec::from_iter((0..20_000).map(row)), MemoryFile::default());
+    file.append(&rows).unwrap();
+    index.ingest(&KeyRange::all(), file, &mut engine).unwrap();
+    index.delete(&row(20_000).0);
+    let (held, pace) = (KeySet::from_iter([KeyRange::all()]), Pace::default());
+    for _ in 0..100 {
+        index.learn_from_misses(&held, &engine, &pace, &context()).unwrap();
+        index.warm_up(&held, &engine, &pace, &context());
+    }
+    assert!(rows.iter().all(|(key, _)| index.knows(key)));
+    assert!(index.tree_bytes() < rows.len() * (20 + 16), "{} bytes", index.tree_bytes());
+    index.start_flush(&mut engine, |_| {}).unwrap();
+    assert!(index.poll_flush(&mut engine).unwrap());
+    let swept = std::iter::repeat_with(|| index.sweep(1)).take_while(|has_more| *has_more).count();
+    assert!(swept < 2 * rows.len() / 1000, "{swept} blocks");
+}

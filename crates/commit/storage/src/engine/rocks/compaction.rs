@@ -8,9 +8,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-/// How many files level 0 gathers before they are compacted. Each slows a scan that misses the cache, but to merge many at once
-/// takes a third off the work of a load.
+/// How many files level 0 gathers before they are [merged](super::merging) or compacted. Each slows a scan that misses the cache,
+/// but to take many at once saves a third of the work of a load.
 const FEW_FILES: i32 = 4;
+const CACHED_STORES_FILES: i32 = 12;
 pub const MANY_FILES: i32 = 16;
 /// A store is being loaded while batches follow each other this soon, and so many have.
 const LOADING_INTERVAL: Duration = Duration::from_secs(8);
@@ -78,11 +79,26 @@ impl Compaction {
         self.last_batch.is_some_and(|last| last.elapsed() < LOADING_INTERVAL)
     }
 
-    /// The settings that RocksDB should have, if it has others. Readers seldom come to a store that `is_cached` as a whole.
+    #[cfg(test)]
+    pub fn forget_batches(&mut self) {
+        self.last_batch = None;
+    }
+
+    fn is_loading(&self) -> bool {
+        self.quick_batches >= LOADING_BATCHES && self.is_last_batch_recent()
+    }
+
+    /// Whether so many files in level 0 are to be merged. Readers seldom come to a store that `is_cached` as a whole.
+    pub fn wants_merge(&self, files: i32, is_cached: bool) -> bool {
+        let least_files = if is_cached { CACHED_STORES_FILES } else { FEW_FILES };
+        files >= least_files && !self.is_loading() && self.rewrites_since.is_none()
+    }
+
+    /// The settings that RocksDB should have, if it has others. Level 0 may be so large that its compaction `is_due`.
     pub fn review(
         &mut self,
         stored_bytes: u64,
-        is_cached: bool,
+        is_due: bool,
         is_disk_short: impl FnOnce() -> bool,
     ) -> Option<Settings> {
         let newly_deleted = self.deleted.0.load(Relaxed).saturating_sub(self.rewritten_bytes);
@@ -93,15 +109,14 @@ impl Compaction {
             self.deleted.0.store(newly_deleted, Relaxed);
             self.rewritten_bytes = 0;
         }
-        let is_loading = self.quick_batches >= LOADING_BATCHES && self.is_last_batch_recent();
         let rewrites = self.rewrites_since.is_some();
         let settings = Settings {
             level_zero_files: if rewrites && is_disk_short() {
                 1
-            } else if is_loading || (is_cached && !rewrites) {
-                MANY_FILES
-            } else {
+            } else if (rewrites || is_due) && !self.is_loading() {
                 FEW_FILES
+            } else {
+                MANY_FILES
             },
             long_level_zero_files: if rewrites { 1 } else { FEW_FILES },
             rewrite_delay: if rewrites { Duration::ZERO } else { REWRITE_DELAY },

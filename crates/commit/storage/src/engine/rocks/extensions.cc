@@ -1,11 +1,18 @@
 // See extensions.rs.
 
+#include <sys/resource.h>
+#include <zstd.h>
+
+#include <cstring>
 #include <utility>
 
 #include "rocksdb/advanced_cache.h"
 #include "rocksdb/advanced_compression.h"
+#include "rocksdb/db.h"
+#include "rocksdb/flush_block_policy.h"
 #include "rocksdb/sst_file_reader.h"
 #include "rocksdb/sst_partitioner.h"
+#include "rocksdb/table.h"
 #include "rocksdb/utilities/object_registry.h"
 
 namespace {
@@ -39,6 +46,37 @@ struct KeptContextCompressor : CompressorWrapper {
   ManagedWorkingArea kept;
 };
 
+// Each serves one file, and any thread.
+struct DigestedDictionary : DecompressorWrapper {
+  explicit DigestedDictionary(std::shared_ptr<Decompressor> inner)
+      : DecompressorWrapper(std::move(inner)),
+        digest(ZSTD_createDDict(GetSerializedDict().data(), GetSerializedDict().size()), ZSTD_freeDDict) {}
+
+  size_t ApproximateOwnedMemoryUsage() const override { return ZSTD_sizeof_DDict(digest.get()); }
+
+  Status DecompressBlock(const Args& args, char* out) override {
+    thread_local std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+    const Slice& block = args.compressed_data;
+    bool is_done = args.compression_type == kZSTD && digest && context &&
+                   ZSTD_decompress_usingDDict(context.get(), out, args.uncompressed_size, block.data(), block.size(),
+                                              digest.get()) == args.uncompressed_size;
+    // RocksDB says what is wrong with a block.
+    return is_done ? Status::OK() : wrapped_->DecompressBlock(args, out);
+  }
+
+  std::unique_ptr<ZSTD_DDict, decltype(&ZSTD_freeDDict)> digest;
+};
+
+struct DigestingDecompressor : DecompressorWrapper {
+  using DecompressorWrapper::DecompressorWrapper;
+
+  Status MaybeCloneForDict(const Slice& dictionary, std::unique_ptr<Decompressor>* clone) override {
+    Status status = wrapped_->MaybeCloneForDict(dictionary, clone);
+    if (status.ok() && *clone) *clone = std::make_unique<DigestedDictionary>(std::move(*clone));
+    return status;
+  }
+};
+
 struct KeptContext : CompressionManagerWrapper {
   KeptContext() : CompressionManagerWrapper(GetBuiltinV2CompressionManager()) {}
 
@@ -47,6 +85,12 @@ struct KeptContext : CompressionManagerWrapper {
   std::unique_ptr<Compressor> GetCompressorForSST(const FilterBuildingContext& context,
                                                   const CompressionOptions& options, CompressionType type) override {
     return KeptContextCompressor::Around(wrapped_->GetCompressorForSST(context, options, type));
+  }
+
+  std::shared_ptr<Decompressor> GetDecompressorForTypes(const CompressionType* first,
+                                                        const CompressionType* end) override {
+    auto inner = wrapped_->GetDecompressorForTypes(first, end);
+    return inner ? std::make_shared<DigestingDecompressor>(std::move(inner)) : nullptr;
   }
 };
 
@@ -72,6 +116,30 @@ struct RoomForFiles : SstPartitionerFactory {
 
   std::unique_ptr<SstPartitioner> CreatePartitioner(const SstPartitioner::Context& context) const override {
     return context.output_level == kLastLevel ? std::make_unique<AfterBuckets>() : nullptr;
+  }
+};
+
+struct AfterRows : FlushBlockPolicy {
+  static constexpr int kMostRows = 80;
+
+  explicit AfterRows(FlushBlockPolicy* by_size) : by_size(by_size) {}
+
+  // Whether this row begins another block.
+  bool Update(const Slice& key, const Slice& value) override {
+    bool is_full = rows == kMostRows || by_size->Update(key, value);
+    rows = is_full ? 1 : rows + 1;
+    return is_full;
+  }
+
+  std::unique_ptr<FlushBlockPolicy> by_size;
+  int rows = 0;
+};
+
+struct FewRows : FlushBlockPolicyFactory {
+  const char* Name() const override { return "FewRows"; }
+
+  FlushBlockPolicy* NewFlushBlockPolicy(const BlockBasedTableOptions& options, const BlockBuilder& block) const override {
+    return new AfterRows(FlushBlockBySizePolicyFactory().NewFlushBlockPolicy(options, block));
   }
 };
 
@@ -110,10 +178,27 @@ void Register() {
 extern "C" void ledgerline_register_extensions() {
   Register<CompressionManager, KeptContext>();
   Register<SstPartitionerFactory, RoomForFiles>();
+  Register<FlushBlockPolicyFactory, FewRows>();
   RegisterCache();
 }
 
 extern "C" bool ledgerline_bypass_cache(bool is_bypassed) { return std::exchange(is_cache_bypassed, is_bypassed); }
+
+// The C interface's handle of a store is a pointer to it.
+extern "C" void ledgerline_resize_cache(DB** database, size_t bytes) {
+  (*database)->GetOptions().table_factory->GetOptions<BlockBasedTableOptions>()->block_cache->SetCapacity(bytes);
+}
+
+extern "C" char* ledgerline_merge(DB** database, const char* const* names, size_t count) {
+  Status status = (*database)->CompactFiles(CompactionOptions(), std::vector<std::string>(names, names + count), 0);
+  return status.IsCorruption() || status.IsIOError() ? strdup(status.ToString().c_str()) : nullptr;
+}
+
+extern "C" uint64_t ledgerline_sectors_read_by_thread() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_inblock;
+}
 
 extern "C" bool ledgerline_is_sound(const char* path) {
   SstFileReader table{Options()};

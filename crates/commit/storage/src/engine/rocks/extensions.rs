@@ -2,13 +2,16 @@
 //!
 //! `KeptContext` compresses a whole file with one context of Zstandard. With a dictionary, RocksDB 11 makes one for
 //! each block. That asks the processor for its features, which in a virtual machine costs more than the compression.
+//! It also digests a file's dictionary once. RocksDB, as its crate builds it, does that for each block that it reads.
 //!
 //! `RoomForFiles` ends each file of the last level with its bucket, since new tables come last there. A file that reached into
 //! the next bucket would keep their attached files out of the level, to be compacted many times.
 //!
+//! `FewRows` ends a block after 80 rows. A read decompresses all of its block, and 8 KB are 400 narrow rows.
+//!
 //! `BypassableCache` is the usual block cache, which a thread can switch off for itself. No option of a read does that.
 //!
-//! The rest is for [lending](super::lending) table files, which needs calls that the bindings lack.
+//! The rest is mostly for [lending](super::lending) and [merging](super::merging) table files, which need calls that the bindings lack.
 
 #![expect(unsafe_code, reason = "it calls C++")]
 
@@ -26,6 +29,16 @@ unsafe extern "C" {
     safe fn ledgerline_register_extensions();
     /// Returns what it was before.
     safe fn ledgerline_bypass_cache(is_bypassed: bool) -> bool;
+    fn ledgerline_resize_cache(database: *mut librocksdb_sys::rocksdb_t, bytes: usize);
+    /// What the calling thread has had the disk read.
+    #[link_name = "ledgerline_sectors_read_by_thread"]
+    pub safe fn sectors_read_by_thread() -> u64;
+    /// Returns null, or what went wrong. It does nothing if RocksDB has begun to compact any of the files itself.
+    fn ledgerline_merge(
+        database: *mut librocksdb_sys::rocksdb_t,
+        names: *const *const c_char,
+        count: usize,
+    ) -> *mut c_char;
     fn ledgerline_is_sound(path: *const c_char) -> bool;
     /// Returns how many deletions of ranges the table has, or -1 if it cannot be read.
     fn ledgerline_visit_keys(
@@ -51,6 +64,11 @@ pub fn past_the_cache<T>(read: impl FnOnce() -> T) -> T {
     let outcome = read();
     ledgerline_bypass_cache(before);
     outcome
+}
+
+pub fn resize_cache(database: &DB, bytes: usize) {
+    // SAFETY: the store outlives the call, and every store has a block cache.
+    unsafe { ledgerline_resize_cache(database.as_raw_ptr(), bytes) }
 }
 
 fn c_path(path: &Path) -> CString {
@@ -97,11 +115,34 @@ pub fn ingest_lent(database: &DB, tables: &[&Path]) -> Result<(), String> {
             &mut error,
         );
         ffi::rocksdb_ingestexternalfileoptions_destroy(options);
-        if error.is_null() {
-            return Ok(());
-        }
+        outcome_of(error)
+    }
+}
+
+/// Makes one file of level 0 out of these, which follow each other there.
+pub fn merge<'a>(database: &DB, files: impl Iterator<Item = &'a str>) -> Result<(), String> {
+    let files = Vec::from_iter(files.map(|name| c_path(name.as_ref())));
+    let names = Vec::from_iter(files.iter().map(|it| it.as_ptr()));
+    // SAFETY: the store and the names outlive the call, whose error is ours.
+    unsafe { outcome_of(ledgerline_merge(database.as_raw_ptr(), names.as_ptr(), names.len())) }
+}
+
+pub fn forbid_merges(database: &DB) {
+    // SAFETY: the store outlives the call.
+    unsafe { librocksdb_sys::rocksdb_disable_manual_compaction(database.as_raw_ptr()) }
+}
+
+/// # Safety
+///
+/// `error` is null, or else a message from RocksDB that nothing else uses.
+unsafe fn outcome_of(error: *mut c_char) -> Result<(), String> {
+    if error.is_null() {
+        return Ok(());
+    }
+    // SAFETY: it is freed once, after its last use.
+    unsafe {
         let reason = CStr::from_ptr(error).to_string_lossy().into_owned();
-        ffi::rocksdb_free(error.cast());
+        librocksdb_sys::rocksdb_free(error.cast());
         Err(reason)
     }
 }
@@ -112,6 +153,6 @@ pub fn options(cache_bytes: usize) -> String {
     REGISTRATION.call_once(|| ledgerline_register_extensions());
     format!(
         "compression_manager=KeptContext;sst_partitioner_factory=RoomForFiles;\
-         block_based_table_factory={{block_cache=bypassable://{cache_bytes}}}"
+         block_based_table_factory={{block_cache=bypassable://{cache_bytes};flush_block_policy_factory=FewRows}}"
     )
 }

@@ -30,6 +30,7 @@ pub fn options(of_first_family: &Options) -> Options {
     let (mut options, mut table) = (of_first_family.clone(), super::table_options());
     table.disable_cache();
     table.set_bloom_filter(FILTER_BITS_PER_KEY, false);
+    options.set_level_zero_file_num_compaction_trigger(super::Compaction::AT_FIRST.long_level_zero_files);
     options.set_block_based_table_factory(&table);
     options.get_options_from_string(format!("{}=0", super::REWRITE_DELAY)).expect("RocksDB has this option")
 }

@@ -19,12 +19,12 @@ pub struct DiskWaits {
     /// Counted from `origin`.
     abstains_until_micros: AtomicU64,
     /// What the thread had read from the disk when the kernel was last asked.
-    read_bytes: AtomicU64,
+    read_sectors: AtomicU64,
 }
 
 impl DiskWaits {
     pub fn new() -> DiskWaits {
-        DiskWaits { origin: Instant::now(), abstains_until_micros: 0.into(), read_bytes: 0.into() }
+        DiskWaits { origin: Instant::now(), abstains_until_micros: 0.into(), read_sectors: 0.into() }
     }
 
     /// Runs `read`, and tells it whether it must keep off the files.
@@ -34,9 +34,8 @@ impl DiskWaits {
             return read(true);
         }
         let (outcome, took) = (read(false), self.origin.elapsed() - began);
-        if took > SUSPECT
-            && thread_read_bytes().is_none_or(|bytes| self.read_bytes.swap(bytes, Relaxed) != bytes)
-        {
+        let has_read_disk = |sectors| self.read_sectors.swap(sectors, Relaxed) != sectors;
+        if took > SUSPECT && has_read_disk(super::extensions::sectors_read_by_thread()) {
             self.abstain_for((took * ABSTINENCE_PER_WAIT).min(LONGEST_ABSTINENCE));
         }
         outcome
@@ -46,9 +45,4 @@ impl DiskWaits {
         let until = self.origin.elapsed() + duration;
         self.abstains_until_micros.store(until.as_micros() as u64, Relaxed);
     }
-}
-
-fn thread_read_bytes() -> Option<u64> {
-    let counters = std::fs::read_to_string("/proc/thread-self/io").ok()?;
-    counters.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok())
 }
