@@ -53,3 +53,32 @@ So the cold tier needs no redesign. The load took 240 s, although seven of its t
 ### What went wrong
 
 The first cluster was borrowed in vain, for 6 core-hours: a brace in our script had been rehearsed with another list of hosts. And the profiler on 32 machines began too early, so that it had only the sale's first second or two. Its share for compaction is therefore too high, and only the cores count.
+
+## After the first changes
+
+The build was b4ac7404, optimised but without a profile. It had [less compaction and cheaper misses](a-cheap-miss.md), [hot parts in the gateway's cache](hot-parts-in-the-cache.md), and [the new load](a-load-that-ends-by-itself.md).
+
+### 32 machines
+
+`plan --rate 60000` laid them out, which gives 13 gateways in place of 11, and each generator had 10,000 connections. The day was calm: the echo took 1.8 ms, and 7 at the p99. So only the processor's time compares with the rounds above.
+
+| offered | seconds | commits/s | commit p50 / p99, ms | read p99 | storage: cores, µs a commit | gateways, µs |
+|--:|--:|--:|---|--:|---|--:|
+| 30,000, the first sale | 15 | 29,586 | 22 / 50 | 29 | 18.6, 628 | 874 |
+| 60,000 | 20 | 58,008 | 34 / 135 | 81 | 22.1, 382 | 649 |
+| 45,000 | 8 | 44,220 | 28 / 77 | 39 | | |
+| 75,000 | 8 | 68,494 | 55 / 376 | 627 | 23.8, 347 | 605 |
+| 90,000 | 8 | 72,665 | 219 / 1,802 | 947 | | |
+
+**Compaction and misses were gone from the profile, and storage took as many cores as before.** We had expected six fewer. It now made 167,000 turns a second, where it had made 148,000, and this build lacks optimisation across crates. What is left is the turn: 130 µs, for 4.5 reads and 5.6 writes.
+Two machines with the same work took 2.4 and 4.1 cores, so the hosts differ by more than most changes gain.
+
+Each of the two trios carried 29,000 commits a second, and 36,000 in the last round, without a queue at storage. That is more than a hot trio's share of the target.
+
+### The tiers
+
+The load took 125 s, and all sixteen parts ended within a second of each other. The first sale, at 11,500 a second, had p99s of 72 ms for commits and 163 for reads, and cost storage 677 µs a commit in place of 1,345.
+A cold machine was destroyed during a sale of 8,000 a second, and the cluster was healthy 88 s later. No request failed, and every order was found.
+
+**Then the rehearsal failed.** In the last seconds of the healing, placement began to move a large table to the hot tier, until those disks were full. Cold stores ran out of disk too, stores crashed again and again, and neither the audit nor `verify` ended within 460 s.
+We had not been watching, and so paid for nine minutes of that.
