@@ -2,7 +2,6 @@
 
 Cause (read): `review_foreign_keys` does not add the key to `remade_keys` for a type that stays.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server(journals=1) as s:

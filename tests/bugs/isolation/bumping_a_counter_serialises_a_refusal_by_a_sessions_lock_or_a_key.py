@@ -9,7 +9,6 @@ For the unique value the holder has only a hint, so `turns_not_taken` gives noth
 Seen: in every run. 3c6d0995 has it too.
 Control: ON_POSTGRES=1 holds. So does CONTROL=1, where `RETURNING version` makes the bump an ordinary update.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 BUMP = "UPDATE customers SET version = version + 1 WHERE id = 1" + " RETURNING version" * bool(os.environ.get("CONTROL"))

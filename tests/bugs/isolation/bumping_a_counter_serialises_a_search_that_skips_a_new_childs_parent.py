@@ -10,7 +10,6 @@ SKIP LOCKED skip and NOWAIT fail. 2. `note_skip` takes `writes.mark()`, and the 
 Seen: in every run. 3c6d0995 has it too.
 Control: ON_POSTGRES=1 holds. So does CONTROL=1, where the first request locks the cart FOR UPDATE and the bump is a statement of its own.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 BUMP = "UPDATE customers SET version = version + 1 WHERE id = 1"

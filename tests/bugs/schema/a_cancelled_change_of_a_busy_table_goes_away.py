@@ -11,7 +11,6 @@ and never longer. If some writer always has more than that to go, no try succeed
 It showed in the one run with these writers. With two writers of 0.6 s the check went after 98 s. It is new: 3c6d0995 holds.
 Control: with CONTROL=1 the writers stop a second after the cancel, and the test holds.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

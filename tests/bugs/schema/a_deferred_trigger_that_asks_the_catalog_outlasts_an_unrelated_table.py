@@ -11,7 +11,6 @@ when `routines_may_change_schema` is off, as it is for deferred triggers at a CO
 It showed in every run. It is new: 3c6d0995 holds.
 Control: ON_POSTGRES=1. With CONTROL=1 no table is created, and the test holds.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 SCENE = """DROP SCHEMA public CASCADE; CREATE SCHEMA public; CREATE SEQUENCE numbers;

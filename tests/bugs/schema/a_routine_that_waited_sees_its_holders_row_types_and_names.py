@@ -12,7 +12,6 @@ Cause (read): in crates/sql/context/src/context/newer_catalog.rs, `Change::Meani
 
 Control: ON_POSTGRES=1. With CONTROL=1 the migration commits first, and the test holds.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

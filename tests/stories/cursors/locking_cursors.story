@@ -679,3 +679,41 @@ FETCH ALL unpaid;
 --> 6
 [b] COMMIT;
 --> COMMIT
+
+=== a_fetch_of_all_waits_for_a_row_that_an_open_writer_is_bringing_back
+-- Fixed (S2): it left the first seat out without waiting for its writer, and then saw the other half of that exchange.
+\except rc-snapshot: there the statement runs again
+CREATE TABLE seats (id int PRIMARY KEY, buyer text); INSERT INTO seats VALUES (1, NULL), (2, NULL), (3, NULL);
+--> ok
+BEGIN; DECLARE free CURSOR FOR SELECT id FROM seats WHERE id > 1 AND buyer IS NULL ORDER BY id FOR UPDATE;
+--> ok
+[rival] UPDATE seats SET buyer = 'Bob' WHERE id = 2;
+--> UPDATE 1
+[rival] BEGIN; UPDATE seats SET buyer = NULL WHERE id = 2; UPDATE seats SET buyer = 'Bob' WHERE id = 3;
+--> ok
+[a] FETCH ALL FROM free;
+--> waits
+[rival] COMMIT;
+--> COMMIT
+[a] ...
+--> id:int4
+--> 2
+
+=== a_fetch_of_one_waits_for_a_row_that_an_open_writer_is_bringing_back
+-- Fixed (S2): it left the first seat out without waiting for its writer, and then saw the other half of that exchange.
+\except rc-snapshot: there the statement runs again
+CREATE TABLE seats (id int PRIMARY KEY, buyer text); INSERT INTO seats VALUES (1, NULL), (2, NULL), (3, NULL);
+--> ok
+BEGIN; DECLARE free CURSOR FOR SELECT id FROM seats WHERE id > 1 AND buyer IS NULL ORDER BY id FOR UPDATE;
+--> ok
+[rival] UPDATE seats SET buyer = 'Bob' WHERE id = 2;
+--> UPDATE 1
+[rival] BEGIN; UPDATE seats SET buyer = NULL WHERE id = 2; UPDATE seats SET buyer = 'Bob' WHERE id = 3;
+--> ok
+[a] FETCH 1 FROM free;
+--> waits
+[rival] COMMIT;
+--> COMMIT
+[a] ...
+--> id:int4
+--> 2

@@ -360,3 +360,22 @@ BEGIN; SET CONSTRAINTS ALL DEFERRED; INSERT INTO tickets SELECT -n, 1, repeat('x
 --> COMMIT
 INSERT INTO tickets SELECT n, CASE n WHEN 4000 THEN 99 ELSE 1 END, repeat('x', 100) FROM generate_series(3001, 5000) n;
 --> ERROR 23503
+
+=== a_key_whose_column_is_given_its_own_type_is_turned_on_again
+-- Fixed (S2): the key stayed off, since the catalog was as before, and a DELETE left orphans.
+\except ordinary: only a superuser may turn foreign keys off
+CREATE TABLE shows (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE early PARTITION OF shows FOR VALUES FROM (0) TO (10);
+  CREATE TABLE seats (id int PRIMARY KEY, show int REFERENCES shows); INSERT INTO shows VALUES (1); INSERT INTO seats VALUES (1, 1);
+--> ok
+ALTER TABLE shows DISABLE TRIGGER ALL;
+--> ALTER TABLE
+ALTER TABLE seats ALTER show TYPE int;
+--> ALTER TABLE
+DELETE FROM shows;
+--> ERROR 23503
+CREATE TABLE fans (id int PRIMARY KEY); CREATE TABLE orders (fan int REFERENCES fans); ALTER TABLE orders DISABLE TRIGGER ALL;
+--> ok
+ALTER TABLE fans ALTER id TYPE int;
+--> ALTER TABLE
+INSERT INTO orders VALUES (1);
+--> ERROR 23503

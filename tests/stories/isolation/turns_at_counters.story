@@ -182,3 +182,272 @@ CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO c
 --> COMMIT
 [a] COMMIT;
 --> ERROR 40001
+
+=== a_refusal_by_a_sessions_lock_counts_if_the_holder_commits_first
+-- Fixed (S2): both committed, since no checker knew of the refusal.
+\except rc-postgresql: there the second update waits for the first
+\except postgres: the same
+CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
+    CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL); INSERT INTO carts VALUES (1, 1);
+--> ok
+[a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[a] SELECT pg_advisory_lock(7);
+--> ok
+[b] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[b] SELECT pg_try_advisory_xact_lock(7) AS got;
+--> got:bool
+--> f
+[a] SELECT pg_advisory_unlock_all();
+--> ok
+[b] INSERT INTO carts VALUES (2, 1);
+--> INSERT 0 1
+[a] COMMIT;
+--> COMMIT
+[b] COMMIT;
+--> ERROR 40001
+
+=== a_wait_that_timed_out_counts_if_the_holder_commits_first
+-- Fixed (S2): both committed, since only a refusal counted.
+\except rc-postgresql: there the second update waits for the first
+\except postgres: the same
+CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
+    CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL); INSERT INTO carts VALUES (1, 1);
+--> ok
+[a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[a] SELECT id FROM carts WHERE id = 1 FOR UPDATE;
+--> ok
+[b] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[b] SAVEPOINT s; SET LOCAL statement_timeout = 50;
+--> ok
+[b] SELECT id FROM carts WHERE id = 1 FOR UPDATE;
+--> ERROR 57014
+[b] ROLLBACK TO s;
+--> ROLLBACK
+[b] INSERT INTO carts VALUES (2, 1);
+--> INSERT 0 1
+[a] COMMIT;
+--> COMMIT
+[b] COMMIT;
+--> ERROR 40001
+
+=== a_search_in_the_updates_own_statement_counts_if_the_holder_commits_first
+-- Fixed (S2): both committed, since the delta had not been written when the row was skipped.
+\except rc-postgresql: there the second update waits for the first
+\except postgres: the same
+CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
+    CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL); INSERT INTO carts VALUES (1, 1);
+--> ok
+[a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[a] SELECT id FROM carts WHERE id = 1 FOR UPDATE;
+--> ok
+[b] BEGIN;
+--> BEGIN
+[b] WITH bumped AS (UPDATE customers SET version = version + 1 WHERE id = 1 RETURNING id)
+    SELECT carts.id FROM bumped JOIN carts ON customer = bumped.id FOR UPDATE OF carts SKIP LOCKED;
+--> id:int4
+[b] INSERT INTO carts VALUES (2, 1);
+--> INSERT 0 1
+[a] COMMIT;
+--> COMMIT
+[b] COMMIT;
+--> ERROR 40001
+
+=== a_refusal_outlasts_the_rollback_of_its_delta_if_the_holder_commits_first
+-- Fixed (S2): both committed.
+\except rc-postgresql: there the second update waits for the first
+\except postgres: the same
+CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
+    CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL); INSERT INTO carts VALUES (1, 1);
+--> ok
+[a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[a] SELECT id FROM carts WHERE id = 1 FOR UPDATE;
+--> ok
+[b] BEGIN; SAVEPOINT s; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[b] SELECT id FROM carts WHERE id = 1 FOR UPDATE NOWAIT;
+--> ERROR 55P03
+[b] ROLLBACK TO s;
+--> ROLLBACK
+[b] INSERT INTO carts VALUES (2, 1);
+--> INSERT 0 1
+[a] COMMIT;
+--> COMMIT
+[b] COMMIT;
+--> ERROR 40001
+
+=== a_refusal_by_a_sessions_lock_counts_if_the_other_commits_first
+-- Fixed (S2): both committed, since no checker knew of the refusal.
+\except rc-postgresql: there the second update waits for the first
+\except postgres: the same
+CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
+    CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL); INSERT INTO carts VALUES (1, 1);
+--> ok
+[a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[a] SELECT pg_advisory_lock(7);
+--> ok
+[b] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[b] SELECT pg_try_advisory_xact_lock(7) AS got;
+--> got:bool
+--> f
+[a] SELECT pg_advisory_unlock_all();
+--> ok
+[b] INSERT INTO carts VALUES (2, 1);
+--> INSERT 0 1
+[b] COMMIT;
+--> COMMIT
+[a] COMMIT;
+--> ERROR 40001
+
+=== a_wait_that_timed_out_counts_if_the_other_commits_first
+-- Fixed (S2): both committed, since only a refusal counted.
+\except rc-postgresql: there the second update waits for the first
+\except postgres: the same
+CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
+    CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL); INSERT INTO carts VALUES (1, 1);
+--> ok
+[a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[a] SELECT id FROM carts WHERE id = 1 FOR UPDATE;
+--> ok
+[b] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[b] SAVEPOINT s; SET LOCAL statement_timeout = 50;
+--> ok
+[b] SELECT id FROM carts WHERE id = 1 FOR UPDATE;
+--> ERROR 57014
+[b] ROLLBACK TO s;
+--> ROLLBACK
+[b] INSERT INTO carts VALUES (2, 1);
+--> INSERT 0 1
+[b] COMMIT;
+--> COMMIT
+[a] COMMIT;
+--> ERROR 40001
+
+=== a_search_in_the_updates_own_statement_counts_if_the_other_commits_first
+-- Fixed (S2): both committed, since the delta had not been written when the row was skipped.
+\except rc-postgresql: there the second update waits for the first
+\except postgres: the same
+CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
+    CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL); INSERT INTO carts VALUES (1, 1);
+--> ok
+[a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[a] SELECT id FROM carts WHERE id = 1 FOR UPDATE;
+--> ok
+[b] BEGIN;
+--> BEGIN
+[b] WITH bumped AS (UPDATE customers SET version = version + 1 WHERE id = 1 RETURNING id)
+    SELECT carts.id FROM bumped JOIN carts ON customer = bumped.id FOR UPDATE OF carts SKIP LOCKED;
+--> id:int4
+[b] INSERT INTO carts VALUES (2, 1);
+--> INSERT 0 1
+[b] COMMIT;
+--> COMMIT
+[a] COMMIT;
+--> ERROR 40001
+
+=== a_refusal_outlasts_the_rollback_of_its_delta_if_the_other_commits_first
+-- Fixed (S2): both committed.
+\except rc-postgresql: there the second update waits for the first
+\except postgres: the same
+CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
+    CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL); INSERT INTO carts VALUES (1, 1);
+--> ok
+[a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[a] SELECT id FROM carts WHERE id = 1 FOR UPDATE;
+--> ok
+[b] BEGIN; SAVEPOINT s; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[b] SELECT id FROM carts WHERE id = 1 FOR UPDATE NOWAIT;
+--> ERROR 55P03
+[b] ROLLBACK TO s;
+--> ROLLBACK
+[b] INSERT INTO carts VALUES (2, 1);
+--> INSERT 0 1
+[b] COMMIT;
+--> COMMIT
+[a] COMMIT;
+--> ERROR 40001
+
+=== a_wait_for_a_sessions_lock_that_timed_out_counts
+-- Fixed (S2): both committed.
+\except rc-postgresql: there the second update waits for the first
+\except postgres: the same
+CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
+    CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL); INSERT INTO carts VALUES (1, 1);
+--> ok
+[a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[a] SELECT pg_advisory_lock(7);
+--> ok
+[b] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[b] SAVEPOINT s; SET LOCAL statement_timeout = 120;
+--> ok
+[b] SELECT pg_advisory_xact_lock(7);
+--> ERROR 57014
+[b] ROLLBACK TO s;
+--> ROLLBACK
+[b] INSERT INTO carts VALUES (2, 1);
+--> INSERT 0 1
+[a] COMMIT;
+--> COMMIT
+[b] COMMIT;
+--> ERROR 40001
+
+=== a_refusal_in_the_updates_own_statement_counts
+-- Fixed (S2): both committed.
+\except rc-postgresql: there the second update waits for the first
+\except postgres: the same
+CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
+    CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL); INSERT INTO carts VALUES (1, 1);
+--> ok
+[a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[a] SELECT pg_advisory_xact_lock(7);
+--> ok
+[b] BEGIN;
+--> BEGIN
+[b] UPDATE customers SET version = version + 1 WHERE id = 1 RETURNING pg_try_advisory_xact_lock(7) AS got;
+--> got:bool
+--> f
+[b] INSERT INTO carts VALUES (2, 1);
+--> INSERT 0 1
+[b] COMMIT;
+--> COMMIT
+[a] COMMIT;
+--> ERROR 40001
+
+=== a_holders_delta_fails_although_it_has_rolled_its_lock_back
+-- Fixed (S2): both committed.
+\except rc-postgresql: there the second update waits for the first
+\except postgres: the same
+CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO customers VALUES (1, 0);
+    CREATE TABLE carts (id int PRIMARY KEY, customer int NOT NULL); INSERT INTO carts VALUES (1, 1);
+--> ok
+[a] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[a] SAVEPOINT s; UPDATE carts SET customer = 1 WHERE id = 1;
+--> ok
+[b] BEGIN; UPDATE customers SET version = version + 1 WHERE id = 1;
+--> ok
+[b] SELECT id FROM carts WHERE id = 1 FOR UPDATE SKIP LOCKED;
+--> id:int4
+[a] ROLLBACK TO s;
+--> ROLLBACK
+[b] INSERT INTO carts VALUES (2, 1);
+--> INSERT 0 1
+[b] COMMIT;
+--> COMMIT
+[a] COMMIT;
+--> ERROR 40001

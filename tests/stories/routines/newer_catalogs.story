@@ -105,3 +105,266 @@ COMMIT;
 SELECT * FROM prices;
 --> amount:int4
 --> 700
+
+=== a_block_that_waited_sees_its_holders_row_type
+-- Fixed (S2): it went on by the catalog from before its wait.
+CREATE TABLE migrations (id int PRIMARY KEY, version int); INSERT INTO migrations VALUES (1, 0); CREATE TABLE log (line text);
+    CREATE TABLE shops (id int);
+--> ok
+BEGIN; UPDATE migrations SET version = 1; ALTER TABLE shops ADD vat int;
+--> ok
+[b] DO $$ BEGIN PERFORM FROM migrations WHERE id = 1 FOR SHARE;
+    INSERT INTO log SELECT jsonb_populate_record(NULL::shops, '{"id": 1, "vat": 2}'); END $$;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+SELECT line FROM log;
+--> line:text
+--> (1,2)
+
+=== a_block_that_waited_sees_its_holders_variables_row_type
+-- Fixed (S2): it went on by the catalog from before its wait.
+CREATE TABLE migrations (id int PRIMARY KEY, version int); INSERT INTO migrations VALUES (1, 0); CREATE TABLE log (line text);
+    CREATE TABLE shops (id int);
+--> ok
+BEGIN; UPDATE migrations SET version = 1; ALTER TABLE shops ADD vat int;
+--> ok
+[b] DO $$ BEGIN PERFORM FROM migrations WHERE id = 1 FOR SHARE;
+    DECLARE shop shops; BEGIN SELECT 1, 2 INTO shop; INSERT INTO log SELECT shop; END; END $$;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+SELECT line FROM log;
+--> line:text
+--> (1,2)
+
+=== a_block_that_waited_sees_its_holders_overload
+-- Fixed (S2): it went on by the catalog from before its wait.
+CREATE TABLE migrations (id int PRIMARY KEY, version int); INSERT INTO migrations VALUES (1, 0); CREATE TABLE log (line text);
+    CREATE FUNCTION fee(numeric) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'old'; END $$;
+--> ok
+BEGIN; UPDATE migrations SET version = 1; CREATE FUNCTION public.fee(int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'new'; END $$;
+--> ok
+[b] DO $$ BEGIN PERFORM FROM migrations WHERE id = 1 FOR SHARE;
+    INSERT INTO log SELECT fee(1); END $$;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+SELECT line FROM log;
+--> line:text
+--> new
+
+=== a_block_that_waited_sees_its_holders_nearer_table
+-- Fixed (S2): it went on by the catalog from before its wait.
+CREATE TABLE migrations (id int PRIMARY KEY, version int); INSERT INTO migrations VALUES (1, 0); CREATE TABLE log (line text);
+    CREATE SCHEMA tenant; CREATE TABLE shops AS SELECT 1 AS id;
+--> ok
+[b] SET search_path = tenant, public;
+--> SET
+BEGIN; UPDATE migrations SET version = 1; CREATE TABLE tenant.shops AS SELECT 2 AS id;
+--> ok
+[b] DO $$ BEGIN PERFORM FROM migrations WHERE id = 1 FOR SHARE;
+    EXECUTE 'INSERT INTO log SELECT id FROM shops'; END $$;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+SELECT line FROM log;
+--> line:text
+--> 2
+
+=== a_block_that_waited_sees_its_holders_new_table_before_it_commits
+-- Fixed (S2): it went on by the catalog from before its wait.
+CREATE TABLE migrations (id int PRIMARY KEY, version int); INSERT INTO migrations VALUES (1, 0); CREATE TABLE log (line text);
+--> ok
+BEGIN; UPDATE migrations SET version = 1; CREATE TABLE done ();
+--> ok
+[b] DO $$ BEGIN PERFORM FROM migrations WHERE id = 1 FOR SHARE;
+    IF to_regclass('done') IS NULL THEN COMMIT; INSERT INTO log SELECT 'not migrated'; END IF; INSERT INTO log SELECT 'migrated'; END $$;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+SELECT line FROM log;
+--> line:text
+--> migrated
+
+=== a_deferred_trigger_that_waited_sees_its_holders_row_type
+-- Fixed (S2): it went on by the catalog from before its wait.
+CREATE TABLE migrations (id int PRIMARY KEY, version int); INSERT INTO migrations VALUES (1, 0); CREATE TABLE log (line text);
+    CREATE TABLE shops (id int);
+--> ok
+CREATE TABLE orders (id int); CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM migrations WHERE id = 1 FOR SHARE;
+    INSERT INTO log SELECT jsonb_populate_record(NULL::shops, '{"id": 1, "vat": 2}'); RETURN NULL; END $$;
+    CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit();
+--> ok
+BEGIN; UPDATE migrations SET version = 1; ALTER TABLE shops ADD vat int;
+--> ok
+[b] INSERT INTO orders VALUES (1);
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+SELECT line FROM log;
+--> line:text
+--> (1,2)
+
+=== a_deferred_trigger_that_waited_sees_its_holders_overload
+-- Fixed (S2): it went on by the catalog from before its wait.
+CREATE TABLE migrations (id int PRIMARY KEY, version int); INSERT INTO migrations VALUES (1, 0); CREATE TABLE log (line text);
+    CREATE FUNCTION fee(numeric) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'old'; END $$;
+--> ok
+CREATE TABLE orders (id int); CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM migrations WHERE id = 1 FOR SHARE;
+    INSERT INTO log SELECT fee(1); RETURN NULL; END $$;
+    CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit();
+--> ok
+BEGIN; UPDATE migrations SET version = 1; CREATE FUNCTION public.fee(int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'new'; END $$;
+--> ok
+[b] INSERT INTO orders VALUES (1);
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+SELECT line FROM log;
+--> line:text
+--> new
+
+=== a_deferred_trigger_that_waited_sees_its_holders_domain
+-- Fixed (S2): it went on by the catalog from before its wait.
+CREATE TABLE migrations (id int PRIMARY KEY, version int); INSERT INTO migrations VALUES (1, 0); CREATE TABLE log (line text);
+    CREATE DOMAIN cents AS int;
+--> ok
+CREATE TABLE orders (id int); CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM migrations WHERE id = 1 FOR SHARE;
+    BEGIN INSERT INTO log SELECT (-1)::cents; EXCEPTION WHEN check_violation THEN INSERT INTO log SELECT 'refused'; END; RETURN NULL; END $$;
+    CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit();
+--> ok
+BEGIN; UPDATE migrations SET version = 1; ALTER DOMAIN cents ADD CHECK (VALUE > 0);
+--> ok
+[b] INSERT INTO orders VALUES (1);
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+SELECT line FROM log;
+--> line:text
+--> refused
+
+=== a_deferred_trigger_that_waited_sees_its_holders_sequence
+-- Fixed (S2): it went on by the catalog from before its wait.
+CREATE TABLE migrations (id int PRIMARY KEY, version int); INSERT INTO migrations VALUES (1, 0); CREATE TABLE log (line text);
+    CREATE SEQUENCE numbers;
+--> ok
+CREATE TABLE orders (id int); CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM migrations WHERE id = 1 FOR SHARE;
+    INSERT INTO log SELECT nextval('numbers') >= 100; RETURN NULL; END $$;
+    CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit();
+--> ok
+BEGIN; UPDATE migrations SET version = 1; ALTER SEQUENCE numbers RENAME TO former; CREATE SEQUENCE public.numbers START 100;
+--> ok
+[b] INSERT INTO orders VALUES (1);
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+SELECT line FROM log;
+--> line:text
+--> true
+
+=== a_deferred_trigger_that_waited_sees_its_holders_label
+-- Fixed (S2): it went on by the catalog from before its wait.
+CREATE TABLE migrations (id int PRIMARY KEY, version int); INSERT INTO migrations VALUES (1, 0); CREATE TABLE log (line text);
+    CREATE TYPE unit AS ENUM ('a');
+--> ok
+CREATE TABLE orders (id int); CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM migrations WHERE id = 1 FOR SHARE;
+    INSERT INTO log SELECT enum_range(NULL::unit); RETURN NULL; END $$;
+    CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit();
+--> ok
+BEGIN; UPDATE migrations SET version = 1; ALTER TYPE unit ADD VALUE 'b';
+--> ok
+[b] INSERT INTO orders VALUES (1);
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+SELECT line FROM log;
+--> line:text
+--> {a,b}
+
+=== a_trigger_that_waited_sees_its_holders_row_type
+-- Fixed (S2): it went on by the catalog from before its wait.
+CREATE TABLE migrations (id int PRIMARY KEY, version int); INSERT INTO migrations VALUES (1, 0); CREATE TABLE log (line text);
+    CREATE TABLE shops (id int);
+--> ok
+CREATE TABLE orders (id int); CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM migrations WHERE id = 1 FOR SHARE;
+    INSERT INTO log SELECT jsonb_populate_record(NULL::shops, '{"id": 1, "vat": 2}'); RETURN NULL; END $$;
+    CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION audit();
+--> ok
+BEGIN; UPDATE migrations SET version = 1; ALTER TABLE shops ADD vat int;
+--> ok
+[b] INSERT INTO orders VALUES (1);
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+SELECT line FROM log;
+--> line:text
+--> (1,2)
+
+=== a_trigger_that_waited_sees_its_holders_label
+-- Fixed (S2): it went on by the catalog from before its wait.
+CREATE TABLE migrations (id int PRIMARY KEY, version int); INSERT INTO migrations VALUES (1, 0); CREATE TABLE log (line text);
+    CREATE TYPE unit AS ENUM ('a');
+--> ok
+CREATE TABLE orders (id int); CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM migrations WHERE id = 1 FOR SHARE;
+    INSERT INTO log SELECT enum_range(NULL::unit); RETURN NULL; END $$;
+    CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION audit();
+--> ok
+BEGIN; UPDATE migrations SET version = 1; ALTER TYPE unit ADD VALUE 'b';
+--> ok
+[b] INSERT INTO orders VALUES (1);
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> ok
+SELECT line FROM log;
+--> line:text
+--> {a,b}
+
+=== a_deferred_trigger_that_asks_the_catalog_outlasts_an_unrelated_table
+-- Fixed (S5): the COMMIT failed with 40001.
+CREATE TABLE totals (id int PRIMARY KEY, n int); INSERT INTO totals VALUES (1, 0); CREATE TABLE log (line text); CREATE TABLE orders (id int);
+    CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+    PERFORM FROM totals WHERE id = 1 FOR UPDATE;
+    INSERT INTO log SELECT attname FROM pg_attribute WHERE attrelid = TG_RELID AND attnum > 0;
+    RETURN NEW; END $$;
+    CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit();
+--> ok
+BEGIN; SELECT FROM totals FOR UPDATE;
+--> ok
+[b] BEGIN; INSERT INTO orders VALUES (1);
+--> ok
+[b] COMMIT;
+--> waits
+[c] CREATE TABLE unrelated ();
+--> CREATE TABLE
+COMMIT;
+--> COMMIT
+[b] ...
+--> COMMIT
+SELECT line FROM log;
+--> line:text
+--> id

@@ -1833,14 +1833,11 @@
 --> waits 1000 ms
 [a2] COMMIT;
 --> COMMIT
--- S5: under PostgreSQL's READ COMMITTED, a write that is prepared while `ALTER COLUMN … TYPE` is uncommitted gets the old type for its parameter, and then fails with 42804.
 [other3] ...
 --> INSERT 0 1
---[bug,prepared]> ERROR 42804
 [a2] SELECT v::text FROM seats;
 --> v:text
 --> 42
---[bug,prepared]> v:text
 [a2] \disconnect
 [other3] \disconnect
 [other4] \connect

@@ -1456,3 +1456,26 @@ COMMIT;
 --> COMMIT
 [b] ...
 --> DELETE 0
+
+=== a_query_waits_for_a_row_that_an_open_writer_is_bringing_back
+-- Fixed (S2): it left the first seat out without waiting for its writer, and then saw the other half of that exchange.
+\except rc-snapshot: there the statement runs again
+CREATE TABLE seats (id int PRIMARY KEY, buyer text); INSERT INTO seats VALUES (1, NULL), (2, NULL), (3, NULL);
+--> ok
+[first] BEGIN; UPDATE seats SET buyer = 'Ann' WHERE id = 1;
+--> ok
+[a] SELECT id FROM seats WHERE buyer IS NULL ORDER BY id LIMIT 1 FOR UPDATE;
+--> waits
+[rival] UPDATE seats SET buyer = 'Bob' WHERE id = 2;
+--> UPDATE 1
+[rival] BEGIN; UPDATE seats SET buyer = NULL WHERE id = 2; UPDATE seats SET buyer = 'Bob' WHERE id = 3;
+--> ok
+[first] COMMIT;
+--> COMMIT
+[a] ...
+--> waits
+[rival] COMMIT;
+--> COMMIT
+[a] ...
+--> id:int4
+--> 2

@@ -106,7 +106,8 @@ impl Leader {
         let Cut { epoch, unwanted, .. } = *state.cut;
         let (topology, is_cold) = (&state.topology, start != Start::Warm);
         let calls_roll = config.calls_roll && start == Start::Cold;
-        let may_have_entries = topology.checkers.values().any(Option::is_some);
+        // Even if no checker has been named yet, since the disks may be images of that moment.
+        let may_have_entries = epoch > Epoch(0);
         let recovers = matches!(start, Start::Cold | Start::Forced)
             && may_have_entries
             && topology.cluster_version >= ClusterVersion::V10;
@@ -126,7 +127,7 @@ impl Leader {
             digests: Digests::new(&history.digests),
             recovery: recovers.then(|| Recovery::new(topology, calls_roll)),
             voids_entries: is_cold && may_have_entries || topology.has_just_recovered,
-            lists_start: is_cold && epoch > Epoch(0),
+            lists_start: is_cold && may_have_entries,
             roll_call: RollCall::default(),
             watermark: Watermark::new(&state.topology, config.router_timeout),
             assignment: PartitionAssignment::new(&state.topology, epoch, last_leader, config),
@@ -645,5 +646,39 @@ impl Leader {
             self.proposed = next;
         }
         self.proposed_at = self.clock.now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::NodeSpec;
+
+    #[test]
+    fn a_cold_start_calls_the_roll_although_its_topology_names_no_checker() {
+        let mut topology = Topology { cluster_version: ClusterVersion::NEWEST, ..Topology::empty(1) };
+        let gateway = topology.add_node(NodeSpec::new(Role::Gateway, "b:1", "b"));
+        let start_at = |epoch| {
+            let cut = Arc::new(Cut {
+                previous: Epoch(0),
+                epoch,
+                era: Era::default(),
+                generation: topology.generation,
+                positions: Vec::new(),
+                schema_changed: Epoch(0),
+                topology: None,
+                throttled: Default::default(),
+                unwanted: Epoch(0),
+                link: Default::default(),
+            });
+            let state = State { cut, topology: Arc::new(topology.clone()), timelines: Vec::new() };
+            let config = Config { calls_roll: true, ..Config::default() };
+            let mut context = Context::new(NodeId(9), 0, std::task::Waker::noop().clone());
+            let leader =
+                Leader::new(2, &History::beginning_with(state), None, Start::Cold, &config, &mut context);
+            (leader.awaited().nodes, leader.voids_entries)
+        };
+        assert_eq!(start_at(Epoch(100)), (BTreeSet::from([gateway]), true));
+        assert_eq!(start_at(Epoch(0)), (BTreeSet::new(), false), "a new cluster waits for nobody");
     }
 }

@@ -134,6 +134,8 @@ pub(crate) struct State {
     pub frees_room: bool,
     /// See [`Transaction::commit_only_in`].
     pub last_generation: Option<protocol::Generation>,
+    /// See [`Transaction::take_over_numbers`].
+    pub numbers_since: Option<Epoch>,
     snapshot: Snapshot,
     pub tentative: Option<Tentative>,
     told: told::Told,
@@ -735,6 +737,7 @@ impl Transaction {
         let mut state = self.state();
         // Writes from before the savepoint have been undone, so the rest must not commit.
         state.is_doomed |= savepoint.writes > state.writes.mark();
+        state.rely_on_wait_given_up();
         state.unfold_reads_since(savepoint.writes);
         state.held_by_others.undo_to(savepoint.writes);
         drop(state);

@@ -129,6 +129,10 @@ pub async fn call(
                 Some(value) => value,
                 None => next_value(context, transaction, &sequence, drawer).await?,
             };
+            let since = *context.effects.borrow_mut().drawn_since.get_or_insert(transaction.id().began);
+            if earlier.is_some() {
+                transaction.take_over_numbers(since);
+            }
             context.effects.borrow_mut().note_draw(&sequence, value);
             remember(value);
             Ok(value.into())

@@ -36,7 +36,7 @@ enum Users {
     RowLockers,
     Writers,
     Maintainers,
-    /// Nobody shares it. It tells a lock that a client has asked for from [that of a copy](lock_for_copy).
+    /// Nobody shares it for longer than [a moment](await_changes). It tells a lock that a client has asked for from [that of a copy](lock_for_copy).
     Askers,
 }
 
@@ -111,6 +111,22 @@ pub async fn lock_for_statement(
         .map(of_use)
         .collect();
     Ok(transaction.lock(&keys, LockMode::SharedWrite, context.lock_wait()).await?)
+}
+
+/// Waits, and takes nothing, while a change of schema or a `LOCK TABLE` keeps writers out of a statement's tables. It fails as
+/// [`lock_for_statement`] does.
+pub async fn await_changes(context: &Context, transaction: &Transaction, program: &Program) -> Outcome<()> {
+    // Such a change would be waiting for this transaction.
+    let is_held = |table| {
+        [Users::Writers, Users::RowLockers]
+            .iter()
+            .any(|&it| transaction.has_locked(&key(table, it, own_stripe(context))))
+    };
+    let tables = program.row_uses.iter().map(|it| it.0).filter(|&table| !is_held(table));
+    let keys = Vec::from_iter(tables.map(key_of_askers));
+    Ok(transaction
+        .with_brief_hints(transaction.hint(&keys, LockMode::SharedWrite, context.lock_wait()))
+        .await?)
 }
 
 /// Must follow [`lock_for_statement`] in any database. The commit then fails if one of the statement's views has changed.

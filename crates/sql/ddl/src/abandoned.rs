@@ -113,6 +113,9 @@ async fn remove_if_unfinished(services: &Services, transaction: &Transaction, pa
     match services.catalog(transaction, part.database).await {
         // It has gone with its database.
         Err(Failure::Sql(error)) if error.code == code::INVALID_CATALOG_NAME => Ok(()),
-        catalog => crate::remove_if_unfinished(transaction, &*catalog?, part).await,
+        catalog => {
+            crate::remove_if_unfinished(transaction, &*catalog?, part, services.database.cluster_version())
+                .await
+        }
     }
 }

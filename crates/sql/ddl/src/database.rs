@@ -107,7 +107,8 @@ impl Editor<'_> {
     /// Whether a session or a slot has outlasted a database with this oid.
     async fn is_still_named(&self, database: Oid) -> Outcome<bool> {
         let services = &self.context.services;
-        let survey = services.host.survey(&Question::Close { database }).await;
+        let gateways = services.database.gateways_that_may_commit().await?;
+        let survey = services.host.survey_among(&Question::Close { database }, gateways).await;
         if !survey.is_complete() {
             let message = "a gateway did not answer, and may have sessions of a dropped database";
             return Err(Error::new(code::SERIALIZATION_FAILURE, message).into());
@@ -200,7 +201,8 @@ impl Editor<'_> {
                 .await?;
             self.require_unused(oid, &drop.dbname).await?;
         } else if !before.is_superuser(actor) {
-            let survey = self.context.services.host.survey(&Question::Sessions(None)).await;
+            let gateways = self.context.services.database.gateways_that_may_commit().await?;
+            let survey = self.context.services.host.survey_among(&Question::Sessions(None), gateways).await;
             let mut roles = Vec::new();
             for answer in &survey.answers {
                 let Answer::Sessions(reports) = answer else { continue };

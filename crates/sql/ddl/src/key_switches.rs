@@ -50,6 +50,12 @@ impl Editor<'_> {
         Ok(())
     }
 
+    /// Whether [`Self::enforce_later_keys`] may have work even if the catalog is as it was.
+    pub(super) fn may_turn_keys_on(&self) -> bool {
+        !self.key_switches.remade_keys.is_empty()
+            && self.catalog.tables().any(|it| it.options.ignores_foreign_keys)
+    }
+
     /// Keeps this module's invariant.
     pub(super) fn enforce_later_keys(&mut self, before: &Catalog) -> Result<()> {
         let KeySwitches { disabled_tables, remade_keys } = &self.key_switches;

@@ -331,6 +331,7 @@ pub(crate) async fn remove_if_unfinished(
     transaction: &Transaction,
     catalog: &Catalog,
     part: Part,
+    version: ClusterVersion,
 ) -> Outcome<()> {
     if catalog.is_temporary(part.oid) {
         return temporary::remove_schema(transaction, catalog, part.oid);
@@ -343,13 +344,16 @@ pub(crate) async fn remove_if_unfinished(
     if table == **catalog.table(part.table) {
         return Ok(());
     }
-    if context::locks_keys(catalog, catalog.database) {
-        table_locks::lock_for_upkeep(transaction, table.oid, Wait::For(protocol::timing::STALL)).await?;
-    }
     drop::remove_part(&mut table, part.oid);
     let (mut after, mut difference) = (catalog.clone(), Difference::default());
     after.put(table);
+    if version >= ClusterVersion::V10 {
+        difference.sparing = Sparing::Findings;
+    }
     difference.add(catalog, &after);
+    if context::locks_keys(catalog, catalog.database) && !difference.redefined.is_empty() {
+        table_locks::lock_for_upkeep(transaction, part.table, Wait::For(protocol::timing::STALL)).await?;
+    }
     difference.write(transaction)
 }
 
@@ -432,7 +436,7 @@ impl<'a> Editor<'a> {
 
     async fn publish_edits(&mut self) -> Outcome<()> {
         let before = self.context.catalog();
-        if before.objects().eq(self.catalog.objects()) && self.tasks.is_empty() {
+        if before.objects().eq(self.catalog.objects()) && self.tasks.is_empty() && !self.may_turn_keys_on() {
             return Ok(());
         }
         self.keep_template_empty(&before)?;

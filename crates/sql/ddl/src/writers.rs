@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use catalog::Oid;
 use context::Context;
+use context::activity::Waits;
 use context::failure::{Failure, Outcome};
 use context::survey::{Answer, Question};
 use context::table_locks::{self, Mode};
@@ -83,6 +84,11 @@ async fn await_writers_until(context: &Context, tables: &[Oid], deadline: Time) 
             }
             context.sleep_aside(pause).await;
             (open, pause) = (writers_of(context, tables).await, (2 * pause).min(timing::STALL));
+            // That lock may be one of its own session's, and no search for deadlocks sees this wait.
+            if pause == timing::STALL && !context.locks.are_none() {
+                let waits = Waits::of_all_gateways(context).await?;
+                open.retain(|writer| !waits.is_behind_advisory_lock(*writer));
+            }
         }
     }
     Ok(())

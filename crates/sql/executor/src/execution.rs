@@ -64,6 +64,8 @@ pub struct Execution<'a> {
     pub(crate) changes: RefCell<Vec<Changes>>,
     /// Some of those are deltas, which the transaction has yet to hear of.
     pub(crate) has_unwritten_deltas: Cell<bool>,
+    /// It has been refused a lock after it had made some of those, and the transaction has yet to hear of that too.
+    pub(crate) was_refused_after_changes: Cell<bool>,
     pub(crate) row_order: crate::write::row_order::RowOrder,
     /// The moves between partitions that are among those.
     pub(crate) crossings: routing::Crossings,
@@ -169,6 +171,7 @@ impl<'a> Execution<'a> {
             join_filters: RefCell::default(),
             changes: RefCell::default(),
             has_unwritten_deltas: Cell::new(false),
+            was_refused_after_changes: Cell::new(false),
             row_order: Default::default(),
             crossings: Default::default(),
             changed: OnDemand::default(),
@@ -238,6 +241,9 @@ impl<'a> Execution<'a> {
             let wait = self.program.writes.then(|| self.context.lock_wait());
             self.keeping_to_its_source(pinned(|| apply(self, changes, wait))).await?;
         }
+        if self.was_refused_after_changes.take() {
+            self.transaction.note_lock_is_refused();
+        }
         if !self.interference.broken.is_empty() {
             Box::pin(self.interference.broken.check(self.context, self.transaction)).await?;
         }
@@ -248,6 +254,11 @@ impl<'a> Execution<'a> {
             Box::pin(self.transaction.catch_up_with_sharers_of_rows()).await?;
         }
         Ok(())
+    }
+
+    /// For a statement that goes on although it has found a row or a lock held.
+    pub(crate) fn note_refusal(&self) {
+        self.was_refused_after_changes.update(|was| was || !self.changes.borrow().is_empty());
     }
 
     /// Runs the statement to its end, and returns its outputs.

@@ -187,6 +187,7 @@ impl Execution<'_> {
             }
             let Some(last) = rows.len().checked_sub(1) else { break };
             let mut found = Found::new(found_at, keys);
+            found.are_last = rows.len() < batch;
             while let Some(mut next) = found.next_place().filter(|_| wanted > 0) {
                 let row_at = |place| rows.row(place);
                 let locked =
@@ -227,6 +228,9 @@ impl Execution<'_> {
             };
         }
         if wanted > 0 && skips {
+            if skipped > 0 {
+                self.note_refusal();
+            }
             self.transaction.check_none_is_missed()?;
         }
         Ok(())

@@ -352,7 +352,10 @@ impl Conversation<'_> {
         match request {
             Request::Query(command) => Box::pin(session.replicate(command, socket)).await?,
             Request::Parse { name, text, parameter_oids } => {
-                session.prepare(name, text, &parameter_oids).await?;
+                match frontend::begins_with_bind_of(name, socket.unread()) {
+                    true => session.prepare_to_bind(name, text, &parameter_oids).await?,
+                    false => session.prepare(name, text, &parameter_oids).await?,
+                }
                 if let Some(note) = session.note(name) {
                     note.get_or_init(|| worker.timings.shape_of(text));
                 }

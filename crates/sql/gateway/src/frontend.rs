@@ -109,6 +109,12 @@ pub fn read_exchange(input: &[u8]) -> Option<(Exchange<'_>, &[u8])> {
     body.0.is_empty().then_some((exchange, rest))
 }
 
+pub fn begins_with_bind_of(statement: &str, input: &[u8]) -> bool {
+    let [b'B', _, _, _, _, body @ ..] = input else { return false };
+    let body = &mut Reader(body);
+    body.text().is_ok() && body.text().is_ok_and(|name| name == statement)
+}
+
 /// [Shows](session::Session::foresee) the session the first few Binds in `input`, up to a Sync or anything that is amiss.
 pub fn show_binds(mut input: &[u8], session: &mut session::Session) {
     const MOST_MESSAGES: usize = 64;

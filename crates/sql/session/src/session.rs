@@ -242,6 +242,13 @@ impl Prepared {
     }
 }
 
+/// When the first Bind of a statement comes after its Parse.
+#[derive(Clone, Copy, PartialEq)]
+enum FirstUse {
+    Next,
+    Later,
+}
+
 /// A statement with what it needs in order to run.
 #[derive(Clone, Copy)]
 struct Call<'a> {
@@ -538,7 +545,23 @@ impl Session {
         names.into_iter().map(|name| (name.clone(), self.prepared.get(&name).cloned())).collect()
     }
 
+    /// Answers a Parse whose statement may first be bound at any later time.
     pub async fn prepare(&mut self, name: &str, text: &str, parameter_oids: &[u32]) -> Result<()> {
+        self.parse(name, text, parameter_oids, FirstUse::Later).await
+    }
+
+    /// Answers a Parse whose Bind is the next message, and has arrived.
+    pub async fn prepare_to_bind(&mut self, name: &str, text: &str, parameter_oids: &[u32]) -> Result<()> {
+        self.parse(name, text, parameter_oids, FirstUse::Next).await
+    }
+
+    async fn parse(
+        &mut self,
+        name: &str,
+        text: &str,
+        parameter_oids: &[u32],
+        first_use: FirstUse,
+    ) -> Result<()> {
         self.begin_request();
         if name.is_empty() {
             self.close_statement(name);
@@ -559,35 +582,40 @@ impl Session {
                 }
             };
             let types = parameter_oids.iter().map(type_of).collect::<Result<_>>()?;
-            self.define(name, statements.first().cloned(), types, true).await
+            self.define(name, statements.first().cloned(), types, Some(first_use)).await
         };
         let done = done.await;
         self.conclude(done).map_err(|error| in_characters(error, text))
     }
 
+    /// A `PREPARE` has no `first_use`.
     async fn define(
         &mut self,
         name: &str,
         statement: Option<Rc<Statement>>,
         parameters: Vec<Type>,
-        may_defer: bool,
+        first_use: Option<FirstUse>,
     ) -> Outcome<()> {
         statement.iter().try_for_each(|statement| self.check_not_failed(statement))?;
         check_room(self.prepared.len(), "prepared statements")?;
         let mut prepared = Prepared::new(statement, parameters);
+        let is_used_at_once = name.is_empty() && first_use == Some(FirstUse::Next);
         // A statement that others on this thread have just planned is known to be sound. It then needs no
         // snapshot until it is used, which saves the round trip to get one.
-        prepared.is_deferred = may_defer
+        prepared.is_deferred = first_use.is_some()
             && !self.context.has_snapshot.get()
             && prepared
                 .statement
                 .as_ref()
                 .and_then(|it| it.current_plan(&prepared.parameters, &self.context))
                 .is_some_and(|it| {
-                    // A named statement may first be used much later, and must then have the types of now.
+                    // One that is first used later must then have the types and the labels of now.
                     let is_fixed = it.labels.is_empty() && it.parameters == prepared.parameters;
-                    it.time_literals == TimeLiterals::None && (name.is_empty() || is_fixed)
+                    it.time_literals == TimeLiterals::None && (is_used_at_once || is_fixed)
                 });
+        if first_use == Some(FirstUse::Later) && !prepared.is_deferred {
+            self.await_changes_of_its_tables(&prepared).await?;
+        }
         let prepared =
             if prepared.is_deferred { Rc::new(prepared) } else { self.make_draft(&prepared).await? };
         if self.prepared.contains_key(name) {

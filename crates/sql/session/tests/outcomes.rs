@@ -14,7 +14,7 @@ const WALLETS: &str = "
 /// Parse, Bind and Execute of each statement, with no Sync.
 async fn pipe(session: &mut Session, texts: &[&str], out: &mut Transcript) -> Result<(), types::SqlState> {
     for text in texts {
-        session.prepare("", text, &[]).await.unwrap();
+        session.prepare_to_bind("", text, &[]).await.unwrap();
         session.bind("", "", &[], &Formats::default(), Formats::default()).await.unwrap();
         session.execute("", 0, false, out).await.map_err(|error| error.code)?;
     }
@@ -99,7 +99,7 @@ fn a_cancel_during_the_commit_does_not_fail_a_statement_whose_rows_are_fetched_i
         let (canceller, mut out) = (client.session.canceller(), Transcript::default());
         let text = format!("INSERT INTO orders VALUES ({id}, repeat('x', 50000)) RETURNING *");
         let session = &mut client.session;
-        world.cluster.block_on(session.prepare("", &text, &[])).unwrap();
+        world.cluster.block_on(session.prepare_to_bind("", &text, &[])).unwrap();
         world.cluster.block_on(session.bind("", "", &[], &Formats::default(), Formats::default())).unwrap();
         let cancel = async {
             clock.sleep(std::time::Duration::from_micros(id * id * 5)).await;
@@ -313,7 +313,7 @@ fn a_portal_that_must_wait_for_its_execute_sees_no_later_write() {
         let done = world.cluster.block_on(async {
             client.ask("ROLLBACK; BEGIN").await;
             let session = &mut client.session;
-            session.prepare("", query, &[]).await.unwrap();
+            session.prepare_to_bind("", query, &[]).await.unwrap();
             session.bind("early", "", &[], &Formats::default(), Formats::default()).await.unwrap();
             pipe(session, &[write], &mut Transcript::default()).await.unwrap();
             session.execute("early", 0, false, &mut out).await
@@ -422,7 +422,7 @@ fn a_replay_reads_the_name_of_its_own_table_again() {
         pipe(session, &["CREATE TABLE tenant ()", "SELECT balance > 0 FROM wallets WHERE id = 1"], &mut out)
             .await
             .unwrap();
-        session.prepare("", "INSERT INTO orders VALUES (1, $1::regclass::oid)", &[]).await.unwrap();
+        session.prepare_to_bind("", "INSERT INTO orders VALUES (1, $1::regclass::oid)", &[]).await.unwrap();
         session.bind("", "", &[Some(b"tenant")], &formats, Formats::default()).await.unwrap();
         session.execute("", 0, false, &mut out).await.unwrap();
         rival.run("UPDATE wallets SET balance = 150 WHERE id = 1").await.unwrap();

@@ -250,14 +250,11 @@ fn the_rows_of_a_statement_come_in_an_order_that_breaks_no_unique_index() {
         ),
     ];
     check(&mut world, &mut writer, &story);
-    run_all(&mut world, &mut writer, &["UPDATE t SET n = 3 - n"]);
-    let swap = consume(&mut world).unwrap();
-    assert!(
-        swap.len() == 5 && swap[1].ends_with("n:null") && swap[1..4].iter().all(|it| it.contains("UPDATE")),
-        "{swap:?}"
-    );
+    assert_eq!(world.ask(&mut writer, "UPDATE t SET n = 3 - n"), "ERROR 23505");
     assert_eq!(world.ask(&mut writer, "UPDATE t SET id = 5 - id"), "ERROR 23505");
-    run_all(&mut world, &mut writer, &["DROP PUBLICATION p", "UPDATE t SET id = 5 - id"]);
+    run_all(&mut world, &mut writer, &["DROP PUBLICATION p"]);
+    check(&mut world, &mut writer, &[("UPDATE t SET n = 3 - n", "UPDATE: id:3 n:1, UPDATE: id:2 n:2")]);
+    run_all(&mut world, &mut writer, &["UPDATE t SET id = 5 - id"]);
     assert_eq!(consume(&mut world).map(|changes| changes.len()), Ok(5));
 }
 

@@ -9,7 +9,7 @@ use types::Type;
 /// Parse, Bind and Execute, with no Sync.
 async fn pipe(session: &mut Session, text: &str, values: &[&str], out: &mut Transcript) -> types::Result<()> {
     let values: Vec<_> = values.iter().map(|value| Some(value.as_bytes())).collect();
-    session.prepare("", text, &[]).await?;
+    session.prepare_to_bind("", text, &[]).await?;
     session.bind("", "", &values, &Formats::default(), Formats::default()).await?;
     session.execute("", 0, false, out).await
 }
@@ -72,7 +72,7 @@ fn a_portal_hands_out_its_rows_in_parts() {
     let mut world = World::new();
     let (session, mut out) = (&mut world.connect().session, Transcript::default());
     world.cluster.block_on(async {
-        session.prepare("", "SELECT generate_series(1, 3)", &[]).await.unwrap();
+        session.prepare_to_bind("", "SELECT generate_series(1, 3)", &[]).await.unwrap();
         session.bind("p", "", &[], &Formats::default(), Formats::default()).await.unwrap();
         session.execute("p", 2, false, &mut out).await.unwrap();
         session.execute("p", 2, false, &mut out).await.unwrap();
@@ -355,7 +355,7 @@ fn only_a_statement_that_runs_fixes_the_snapshot() {
         };
         world.cluster.block_on(async {
             session.simple(begin, &mut Transcript::default()).await.unwrap();
-            session.prepare("", "SELECT n FROM t", &[]).await.unwrap();
+            session.prepare_to_bind("", "SELECT n FROM t", &[]).await.unwrap();
             wait_for_client(session).await;
             session.bind("", "", &[], &Formats::default(), Formats::default()).await.unwrap();
             session.describe_statement("").await.unwrap();

@@ -144,7 +144,7 @@ impl Connection {
         let Connection { session, inbox, .. } = self;
         let run = async {
             for (place, (text, parameters)) in statements.iter().enumerate() {
-                session.prepare("", text, &[]).await?;
+                session.prepare_to_bind("", text, &[]).await?;
                 execute(session, inbox, "", parameters, place + 1 == statements.len()).await?;
             }
             Ok(())

@@ -192,7 +192,7 @@ async fn answer(session: &mut Session, request: &Request, output: &mut Output) -
         Request::Pipeline(_) => unreachable!("it has been answered"),
         Request::Execute(name, _) => {
             if name.is_empty() {
-                session.prepare(name, text, &oids).await?;
+                session.prepare_to_bind(name, text, &oids).await?;
             }
             let exchange = Exchange {
                 statement: name,

@@ -82,16 +82,26 @@ impl Database {
 }
 
 impl Transaction {
+    /// For a try that uses numbers which an earlier one has drawn, from the epoch `since` on. Pollers take the gaps of an
+    /// absent gateway for final.
+    pub fn take_over_numbers(&self, since: protocol::Epoch) {
+        self.state().numbers_since = Some(since);
+    }
+
     /// Due before each attempt, which is made under `topology`. The gateway's own work, such as giving back its passes, may go on.
     pub(super) fn require_membership(&self, topology: &Topology) -> Result<()> {
         let Some(gateway) = self.database.config().subscriber.host.filter(|_| !self.is_internal()) else {
             return Ok(());
         };
-        let has_been_absent = topology.absent_gateways.contains(&gateway)
-            || topology.returns.get(&gateway).is_some_and(|epoch| self.id().began < *epoch);
+        let has_been_absent_since = |began| {
+            topology.absent_gateways.contains(&gateway)
+                || topology.returns.get(&gateway).is_some_and(|epoch| began < *epoch)
+        };
         if !topology.nodes.contains_key(&gateway) {
             Err(Error::Unavailable("the gateway, which has left the cluster"))
-        } else if has_been_absent {
+        } else if self.state().numbers_since.is_some_and(has_been_absent_since) {
+            Err(Error::Unavailable("the gateway, which has been out of touch"))
+        } else if has_been_absent_since(self.id().began) {
             // Another try may well succeed.
             Err(Error::Conflict(Key::default()))
         } else {

@@ -167,6 +167,7 @@ impl Transaction {
         // A follower that would have to wait leaves its group.
         let wait = if self.state().membership.is_follower() { Wait::No } else { wait };
         self.state().queue_entries.is_only_trying = wait == Wait::No;
+        self.state().note_wait_for_lock(false);
         let began = self.database.now();
         let mut result = self.await_grant(keys, statement, mode, wait).await;
         if result.is_err() && self.state().membership.is_follower() {
@@ -181,6 +182,7 @@ impl Transaction {
         state.queue_entries.waited += waited;
         state.retry.iter_mut().for_each(|retry| retry.note_wait(waited));
         state.queue_entries.is_only_trying = false;
+        state.note_wait_for_lock(result.is_ok());
         match &result {
             Ok(Waited::Granted(lease_id)) => {
                 state.trace.note(format_args!("{} row locks are granted", keys.len()));

@@ -416,16 +416,9 @@ impl Transaction {
             .any(|it| it.0 == storage && change_list.following(it.1) == Some(Following::Always))
     }
 
-    /// Adds the change of a row of `table`, from the key `old` to `new`, which has yet to be written. `found` is the
-    /// row as it was, if an earlier step has left it otherwise than the write set has it. The change list may grow to
+    /// Adds the change of a row of `table`, from the key `old` to `new`, which has yet to be written. The change list may grow to
     /// twice its size, which must fit in `memory_left` unless its table is followed always.
-    pub fn add_step(
-        &self,
-        table: TableId,
-        [old, new]: [Option<Key>; 2],
-        found: Option<Bytes>,
-        memory_left: fn() -> usize,
-    ) {
+    pub fn add_step(&self, table: TableId, [old, new]: [Option<Key>; 2], memory_left: fn() -> usize) {
         let writes = &mut self.state().writes;
         let bytes = writes.change_list.steps.len();
         if bytes > MOST_OPTIONAL_STEP_BYTES.max(writes.change_list.expected_bytes)
@@ -441,11 +434,10 @@ impl Transaction {
         if !writes.change_list.storages.contains(&(storage, table)) {
             writes.change_list.storages.push((storage, table));
         }
-        let found = match (found, old.as_ref().and_then(|key| writes.get(key))) {
-            (Some(row), _) => Found::Own(row),
-            (None, Some(Write::Put(row))) => Found::Own(row.clone()),
-            (None, Some(delta @ Write::Add { .. })) => Found::Committed(delta.amounts().collect()),
-            (None, _) => Found::Committed(Vec::new()),
+        let found = match old.as_ref().and_then(|key| writes.get(key)) {
+            Some(Write::Put(row)) => Found::Own(row.clone()),
+            Some(delta @ Write::Add { .. }) => Found::Committed(delta.amounts().collect()),
+            _ => Found::Committed(Vec::new()),
         };
         let step = match (old, new) {
             (Some(old), Some(new)) if old == new => Step::Update(old, found),

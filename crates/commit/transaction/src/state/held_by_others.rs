@@ -1,4 +1,4 @@
-//! What a transaction learns by finding a row locked: a lock is refused, or a search skips the row and then runs out.
+//! What a transaction learns by finding a row locked: a lock is refused, a wait is given up, or a search skips the row and then runs out.
 //!
 //! In PostgreSQL that is never the lock of a rival who had updated one of the same rows beforehand, since the two take
 //! turns there. A delta takes no turn, and no read set has a lock in it. So the two must not both commit:
@@ -17,6 +17,10 @@ use protocol::{ClusterVersion, Key, Seldom, TableId};
 pub(super) struct HeldByOthers {
     /// The mark of the writes when the running statement last skipped a row.
     skipped_at: usize,
+    /// That when it began to wait for a lock which it has not got.
+    waiting_at: usize,
+    /// A rollback may have freed a key for which a rival had been refused.
+    has_rolled_back: bool,
     /// That up to which it has gone through them, so that a loop does not do so for each refusal.
     relied_until: usize,
     /// The rows at which it relies on having had its turn.
@@ -26,7 +30,7 @@ pub(super) struct HeldByOthers {
 
 impl HeldByOthers {
     pub fn begin_statement(&mut self) {
-        (self.skipped_at, self.turns_before_statement) = (0, self.turns.len());
+        (self.skipped_at, self.waiting_at, self.turns_before_statement) = (0, 0, self.turns.len());
     }
 
     pub fn undo_statement(&mut self) {
@@ -58,6 +62,17 @@ impl State {
         self.rely_on_turns_before(self.writes.mark());
     }
 
+    pub(crate) fn note_wait_for_lock(&mut self, is_over: bool) {
+        self.held_by_others.waiting_at = if is_over { 0 } else { self.writes.mark() };
+    }
+
+    /// Due before a rollback to a savepoint, which is the only way on from a wait that was cancelled or ended in a deadlock.
+    pub(super) fn rely_on_wait_given_up(&mut self) {
+        self.held_by_others.has_rolled_back = true;
+        let mark = std::mem::take(&mut self.held_by_others.waiting_at);
+        self.rely_on_turns_before(mark.min(self.writes.mark()));
+    }
+
     fn rely_on_turns_before(&mut self, mark: usize) {
         let start = self.held_by_others.relied_until;
         if mark <= start || self.isolation == Isolation::ReadCommitted {
@@ -84,7 +99,11 @@ impl State {
     pub(super) fn turns_not_taken(&self) -> Vec<(Key, Key)> {
         let mut rows = self.writes.unlocked_deltas();
         // Any other write may have come with a hint that keeps others out, as a child's does at its parent.
-        if !self.queue_entries.has_locks() && self.writes.iter().len() == rows.len() {
+        let may_have_held = self.queue_entries.has_locks()
+            || self.queue_entries.is_any_asked_for
+            || self.held_by_others.has_rolled_back
+            || self.writes.iter().len() > rows.len();
+        if !may_have_held {
             rows.clear();
         }
         rows.into_iter().map(|row| (turn_of(&row), row)).collect()
@@ -92,11 +111,21 @@ impl State {
 }
 
 impl Transaction {
+    /// For a lock that is kept outside the checkers, or one that was refused before the statement had made its writes.
+    pub fn note_lock_is_refused(&self) {
+        self.state().note_lock_is_refused();
+    }
+
+    /// For a wait that the checkers know nothing of.
+    pub fn note_wait_for_lock(&self) {
+        self.state().note_wait_for_lock(false);
+    }
+
     /// Due at the commit. It replaces the rows to which it has added, since another's delta would pass a delta unasked.
     pub(crate) async fn touch_turns(&self) -> Result<()> {
         let mut rows = std::mem::take(&mut *self.state().held_by_others.turns);
-        // A rollback to a savepoint may have given one up.
-        rows.retain(|row| self.state().writes.get(row).is_some());
+        // What it has learned outlasts a rollback of its own write.
+        rows.iter().filter(|row| self.state().writes.get(row).is_none()).for_each(|row| self.touch(row));
         if self.database.cluster_version() >= ClusterVersion::V11 {
             rows.iter().for_each(|row| self.touch(&turn_of(row)));
         }

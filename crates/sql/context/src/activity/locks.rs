@@ -101,14 +101,13 @@ impl Listed {
         Some(Targets::default().of(&key, &self.context))
     }
 
-    /// One that waits for anything but a row does not count. The migration that asks may hold that lock, or be ahead in its
+    /// One that waits for anything but a row or an advisory lock does not count. The migration that asks may hold that lock, or be ahead in its
     /// queue, and no search for deadlocks sees a wait for this answer to change.
     pub(super) fn as_writer_of(&self, tables: &[Oid]) -> Option<TransactionId> {
         let transaction = self.context.activity.transaction.borrow().upgrade()?;
         let writes =
             transaction.used_tables().iter().any(|(table, writes)| *writes && tables.contains(&table.0));
-        (writes && matches!(self.awaited_lock(), None | Some(LockTarget::Row { .. })))
-            .then(|| transaction.id())
+        (writes && !matches!(self.awaited_lock(), Some(LockTarget::Other))).then(|| transaction.id())
     }
 }
 
@@ -291,6 +290,20 @@ impl Waits {
 
     fn place_of(&self, lock: &LockReport) -> Option<(usize, QueueMode)> {
         self.queues.get(&lock.key)?.get(&lock.transaction?).copied()
+    }
+
+    /// Whether a transaction waits for an advisory lock, or for somebody who does, however indirectly.
+    pub fn is_behind_advisory_lock(&self, transaction: TransactionId) -> bool {
+        let awaited = || self.locks.iter().filter(|lock| !lock.is_granted);
+        let own = awaited().filter(|lock| lock.transaction == Some(transaction));
+        let (mut met, mut next) = (BTreeSet::new(), Vec::from_iter(own.map(|lock| lock.process_id)));
+        while let Some(session) = next.pop() {
+            if met.insert(session) {
+                next.extend(self.blockers(session));
+            }
+        }
+        awaited()
+            .any(|lock| met.contains(&lock.process_id) && matches!(lock.target, LockTarget::Advisory { .. }))
     }
 
     /// The sessions that hold a lock for which this one waits, or wait for it ahead of this one in a mode that conflicts.

@@ -1,12 +1,14 @@
 //! A routine's statements share the catalog of the client's statement, although their snapshot may have moved on.
 //!
 //! Invariant: a transaction that has locks does not go on from a routine's statement whose outcome a newer catalog
-//! could have changed, for that may be the work of a lock's earlier holder. The definitions of the tables, views and
-//! routines that a statement uses are looked at before it runs. This looks at all else, afterwards.
+//! could have changed, for that may be the work of a lock's earlier holder. All that a statement's names mean
+//! is looked at before it runs, and what it has asked about the catalog afterwards.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
 
-use catalog::{Catalog, Object};
+use catalog::{Catalog, Lookup, Object};
 use protocol::Epoch;
 use transaction::Transaction;
 use types::Error;
@@ -18,8 +20,24 @@ use crate::failure::Outcome;
 pub struct NewerCatalog {
     /// A statement has asked about the catalog since the last look.
     has_been_asked: Cell<bool>,
-    /// The two schema versions that were last compared, and how they differ.
-    compared: Cell<Option<([Epoch; 2], Change)>>,
+    compared: RefCell<Option<Rc<Comparison>>>,
+}
+
+/// How two schema versions differ.
+struct Comparison {
+    versions: [Epoch; 2],
+    change: Change,
+    /// Those whose answers would bind a statement otherwise.
+    outdated: BTreeSet<Lookup>,
+}
+
+/// Puts a session's own catalog back, even if its statement is stopped by unwinding.
+struct Lent<'a>(&'a Context, Rc<Catalog>);
+
+impl Drop for Lent<'_> {
+    fn drop(&mut self) {
+        self.0.state.borrow_mut().catalog = self.1.clone();
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -28,7 +46,7 @@ enum Change {
     None,
     /// It shows in the answers about the catalog, and in the errors about names.
     Objects,
-    /// A type or a sequence is not what it was, and no statement records its use of those.
+    /// A type or a sequence is not what it was, and a variable or a value that is at hand may be of it.
     Meanings,
 }
 
@@ -53,6 +71,31 @@ impl Change {
             Change::Objects
         }
     }
+}
+
+/// Of a relation, only its name and its row type count. Whoever uses its rows guards the rest of its definition.
+fn outdated_lookups(old: &Catalog, new: &Catalog) -> BTreeSet<Lookup> {
+    let means_the_same = |one: &Object, other: &Object| {
+        let shape = |object| {
+            let fields = Object::fields(object).into_iter().flatten();
+            Vec::from_iter(fields.map(|it| (it.name.clone(), it.ty, it.modifier, it.domain, it.collation)))
+        };
+        match one {
+            Object::Type(_) | Object::Routine(_) => are_same(one, other),
+            _ => one.identity() == other.identity() && shape(one) == shape(other),
+        }
+    };
+    let mut outdated = BTreeSet::new();
+    for (here, there) in [(old, new), (new, old)] {
+        for object in
+            lasting(here).filter(|it| there.get(it.oid()).is_none_or(|other| !means_the_same(it, other)))
+        {
+            let (oid, schema, name) = object.identity();
+            let name = if let Object::Routine(routine) = object { &routine.name } else { name };
+            outdated.extend([Lookup::Object(oid), Lookup::Name(schema, name.into())]);
+        }
+    }
+    outdated
 }
 
 fn lasting(catalog: &Catalog) -> impl Iterator<Item = &Object> {
@@ -106,27 +149,61 @@ impl Context {
         if !is_in_doubt && !can_run_again {
             return Ok(());
         }
-        match self.unseen_change(transaction).await? {
+        match self.compare_catalogs(transaction).await?.map_or(Change::None, |it| it.change) {
             Change::None => Ok(()),
             Change::Objects if !is_in_doubt => Ok(()),
-            _ if can_run_again => Ok(transaction.catch_up_with_sharers_of_rows().await?),
-            _ => Err(transaction::Error::SchemaChanged.into()),
+            _ => self.take_newer_catalog(transaction).await,
         }
     }
 
-    async fn unseen_change(&self, transaction: &Transaction) -> Outcome<Change> {
+    /// Has the client's statement run again, unless `bind` gets the same answers from the newer catalog. It is not called
+    /// again for the schema versions in `passed`.
+    pub async fn require_present_meaning(
+        &self,
+        transaction: &Transaction,
+        passed: &Cell<Option<[Epoch; 2]>>,
+        bind: impl FnOnce(),
+    ) -> Outcome<()> {
+        let comparison = self.compare_catalogs(transaction).await?;
+        let Some(comparison) = comparison.filter(|it| passed.get() != Some(it.versions)) else {
+            return Ok(());
+        };
+        if !comparison.outdated.is_empty() && !self.lookups_of(bind).is_disjoint(&comparison.outdated) {
+            return self.take_newer_catalog(transaction).await;
+        }
+        passed.set(Some(comparison.versions));
+        Ok(())
+    }
+
+    fn lookups_of(&self, bind: impl FnOnce()) -> BTreeSet<Lookup> {
+        let (recording, has_been_asked) =
+            (Rc::new(self.catalog().recording()), self.newer_catalog.has_been_asked.get());
+        let _lent = Lent(self, std::mem::replace(&mut self.state.borrow_mut().catalog, recording.clone()));
+        bind();
+        self.newer_catalog.has_been_asked.set(has_been_asked);
+        recording.take_lookups()
+    }
+
+    async fn take_newer_catalog(&self, transaction: &Transaction) -> Outcome<()> {
+        match self.routines_may_change_schema.get() {
+            true => Ok(transaction.catch_up_with_sharers_of_rows().await?),
+            false => Err(transaction::Error::SchemaChanged.into()),
+        }
+    }
+
+    async fn compare_catalogs(&self, transaction: &Transaction) -> Outcome<Option<Rc<Comparison>>> {
         let (Some(versions), Some(old)) =
             (transaction.outrun_schema_versions(), self.rights.committed_catalog())
         else {
-            return Ok(Change::None);
+            return Ok(None);
         };
-        if let Some((_, change)) = self.newer_catalog.compared.get().filter(|it| it.0 == versions) {
-            return Ok(change);
+        let compared = &self.newer_catalog.compared;
+        if compared.borrow().as_ref().is_none_or(|it| it.versions != versions) {
+            let load = async |reader: &Transaction| self.services.catalog(reader, self.database).await;
+            let new = transaction.delegate(self.services.database.begin_internal(), load).await?;
+            let (change, outdated) = (Change::between(&old, &new), outdated_lookups(&old, &new));
+            compared.replace(Some(Rc::new(Comparison { versions, change, outdated })));
         }
-        let load = async |reader: &Transaction| self.services.catalog(reader, self.database).await;
-        let new = transaction.delegate(self.services.database.begin_internal(), load).await?;
-        let change = Change::between(&old, &new);
-        self.newer_catalog.compared.set(Some((versions, change)));
-        Ok(change)
+        Ok(compared.borrow().clone())
     }
 }

@@ -40,6 +40,8 @@ pub struct NonTransactionalEffects {
     set_anew: BTreeSet<Counter>,
     /// The incarnations that these runs have made themselves.
     own_incarnations: BTreeSet<u64>,
+    /// When the transaction began that drew the first of those numbers.
+    pub drawn_since: Option<protocol::Epoch>,
     /// See [`Context::note_replay`].
     is_reported: bool,
 }

@@ -271,6 +271,7 @@ async fn acquire(
     let free_at = match await_freedom(caller, transaction, key, mode, deadline).await {
         Err(failure) if failure.is_lock_not_available() => {
             transaction.give_back_grant(key);
+            transaction.note_lock_is_refused();
             let timeout = Error::new(code::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
             return if waits { Err(timeout.into()) } else { Ok(false) };
         }
@@ -373,6 +374,7 @@ async fn await_freedom(
             (Holder::Another(token), _) => {
                 transaction.withdraw_lock_requests();
                 transaction.wait_behind_presence(&presence_of(token), wait()).await?;
+                transaction.note_wait_for_lock();
                 transaction.aside(services.database.sleep(LOOK_EVERY)).await;
             }
         }

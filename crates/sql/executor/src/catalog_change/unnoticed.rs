@@ -16,7 +16,7 @@ pub enum Sparing {
     /// All comments, storage parameters and the names of indexes.
     Labels,
     /// Also that the old rows have been found to satisfy a constraint, or have all been given their entries.
-    /// Every writer must be upholding that constraint or index already.
+    /// Every writer must be upholding that constraint or index already. And that a check has been given up before then.
     Findings,
 }
 
@@ -80,6 +80,7 @@ fn copy_findings(from: &Table, to: &mut Table) {
     // While a unique index is being filled, the writer of a row leaves its key unlocked if it has no entry yet.
     let plain = to.indexes.iter_mut().zip(&from.indexes).filter(|it| it.0.kind == catalog::IndexKind::Plain);
     plain.for_each(|(index, new)| index.ready |= new.ready);
+    to.checks.retain(|check| !check.is_tentative || from.checks.iter().any(|it| it.oid == check.oid));
     // Values of a domain are copied to other tables without a test, once its check is validated.
     for (check, new) in to.checks.iter_mut().zip(&from.checks).filter(|it| it.0.from_domain.is_none()) {
         if new.validated {

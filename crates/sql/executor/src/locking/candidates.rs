@@ -297,6 +297,7 @@ impl Execution<'_> {
         let (rows, (input, above)) = (&candidates.rows, query.parts());
         let mut found =
             Found::new(candidates.found_at, (*tried..end).map(|place| (place, rows[place].keys.clone())));
+        found.are_last = candidates.are_all && end == rows.len();
         let (target, row_at) = (Target::of_lock(lock, input), |place: usize| &rows[place].sources[..]);
         for Locked { place, keys, renewed } in
             self.lock_next(lock, &target, &mut found, wanted, has_turns, row_at).await?

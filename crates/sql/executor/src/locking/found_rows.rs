@@ -122,7 +122,7 @@ impl Execution<'_> {
         found_at: Epoch,
     ) -> Outcome<RowsToWrite> {
         let mut found = Found::new(Some(found_at), keys.into_iter().map(|key| [key]).enumerate());
-        found.may_look_again = self.may_match_again();
+        (found.are_last, found.may_look_again) = (true, self.may_match_again());
         let rekeyed = self.rekeyed_among(rows, (0..rows.len()).map(|place| (place, write))).await?;
         let lock = async |keys: &[[Key; 1]], places: &[usize]| {
             let whole = governor::paced(keys).zip(places).filter(|it| rekeyed.contains(it.1));

@@ -30,7 +30,7 @@ pub(crate) struct Target<'a> {
     shares_keys: bool,
     /// Those of a MERGE, which chooses among them again after a recheck.
     clauses: &'a [MergeClause],
-    /// A changed row is rechecked before it is queued for again, so that one which is left out keeps nobody waiting.
+    /// The last rows are rechecked before they are queued for again, so that whoever has lost them all keeps nobody waiting.
     /// Not so if that has effects, or if it is not known which rows will be taken.
     pub(super) is_rechecked_first: bool,
     /// Present if some of the found rows have been kept only in part.

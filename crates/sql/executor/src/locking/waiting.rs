@@ -4,7 +4,8 @@
 //! and its rows are followed to their present keys, locked there, and [rechecked](super::recheck) if they have changed.
 //! At the other levels the whole statement runs again.
 //!
-//! Invariant: a row leaves here only as it is while its lock is held.
+//! Invariants: a row leaves here only as it is while its lock is held. One is left out unlocked only if no row follows
+//! it, or the statement could meet a writer at a later row that has brought this one back.
 
 use std::collections::VecDeque;
 
@@ -28,8 +29,8 @@ pub(crate) struct Found<R> {
     snapshots: Option<(Epoch, Epoch)>,
     /// A rival may have changed some between the two.
     pub(super) may_differ: bool,
-    /// They are a cursor's, so the snapshot may be from before this statement began.
-    may_be_stale: bool,
+    /// Its operator has found no others, and will find none.
+    pub(crate) are_last: bool,
     /// One no longer meets its conditions.
     pub has_left_out: bool,
     /// Where a recheck cannot decide, its caller will [take the keys](Self::undecided) and look for the rows' matches again.
@@ -53,7 +54,7 @@ impl<R> Found<R> {
             places,
             snapshots: found_at.zip(found_at),
             may_differ: false,
-            may_be_stale: false,
+            are_last: false,
             has_left_out: false,
             may_look_again: false,
         }
@@ -62,7 +63,7 @@ impl<R> Found<R> {
     /// For rows whose keys are those at a `snapshot` that may be later than the one at which they were found.
     pub(super) fn followed_to(mut self, snapshot: Epoch) -> Found<R> {
         self.snapshots = self.snapshots.map(|(found_at, _)| (found_at, snapshot));
-        Found { may_differ: self.snapshots.is_some_and(|it| it.0 != snapshot), may_be_stale: true, ..self }
+        Found { may_differ: self.snapshots.is_some_and(|it| it.0 != snapshot), ..self }
     }
 
     /// The keys of the rows that have been locked and not handed on.
@@ -110,19 +111,11 @@ impl Execution<'_> {
                 return Ok(Vec::new());
             }
             let mut fates = Vec::new();
-            if found.may_differ && target.is_rechecked_first {
-                let first = Vec::from_iter(0..found.keys.len().min(wanted));
-                fates = Box::pin(self.recheck_all(target, found, &first, &row_at)).await?;
-                let leaves_out = fates.iter().any(|fate| matches!(fate, Some(Fate::LeftOut)));
-                if leaves_out && std::mem::take(&mut found.may_be_stale) {
-                    // No lock will tell of a later change of a row that is left out here.
-                    let catching_up =
-                        async { Err::<(), _>(self.transaction.catch_up_with_present().await.into()) };
-                    Box::pin(self.lock_or_wait(found.snapshots.map(|it| it.0), catching_up)).await?;
-                    continue;
-                } else if leaves_out {
-                    let mut fates = fates.into_iter();
-                    found.retain(|_| !matches!(fates.next(), Some(Some(Fate::LeftOut))));
+            if found.may_differ && target.is_rechecked_first && found.are_last && found.keys.len() <= wanted {
+                let all = Vec::from_iter(0..found.keys.len());
+                fates = Box::pin(self.recheck_all(target, found, &all, &row_at)).await?;
+                if fates.iter().all(|fate| matches!(fate, Some(Fate::LeftOut))) {
+                    found.retain(|_| false);
                     found.has_left_out = true;
                     continue;
                 } else if found.snapshots.map(|it| it.1) != Some(self.transaction.snapshot().await?) {

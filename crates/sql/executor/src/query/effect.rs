@@ -134,8 +134,12 @@ impl Execution<'_> {
                     starts_afresh: self.runs.can_be_undone_alone.then_some(&self.runs.must_start_afresh),
                 };
                 let answer = Box::pin(advisory::call(&caller, self.transaction, request, arguments)).await?;
-                if request == AdvisoryRequest::Unlock && answer == Value::Bool(false) {
-                    context.warn(code::WARNING, "you don't own a lock of type ExclusiveLock");
+                match request {
+                    _ if answer != Value::Bool(false) => {}
+                    AdvisoryRequest::Unlock => {
+                        context.warn(code::WARNING, "you don't own a lock of type ExclusiveLock")
+                    }
+                    _ => self.note_refusal(),
                 }
                 answer
             }

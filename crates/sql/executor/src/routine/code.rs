@@ -1,6 +1,6 @@
 //! A routine's body, parsed, with the plans of its statements. The sessions of a thread share it.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 
 use catalog::{Catalog, Language, Oid, Routine};
@@ -39,6 +39,8 @@ pub struct Planned {
     pub inputs: Vec<(Reference, Variable)>,
     /// As an expression, it is one that PostgreSQL runs as a query, which sets `ROW_COUNT`.
     pub is_query: bool,
+    /// The last two schema versions that were found to give it the same meaning.
+    pub holds_between: Cell<Option<[protocol::Epoch; 2]>>,
     plan_cache_key: PlanCacheKey,
 }
 
@@ -106,7 +108,8 @@ impl Planned {
                 });
             }
         }
-        Ok(Planned { program: program.into(), inputs, is_query, plan_cache_key: PlanCacheKey::of(context) })
+        let (holds_between, plan_cache_key) = (Cell::default(), PlanCacheKey::of(context));
+        Ok(Planned { program: program.into(), inputs, is_query, holds_between, plan_cache_key })
     }
 }
 
@@ -150,13 +153,7 @@ pub fn check_body(routine: &Routine, context: &Context) -> Result<()> {
     let catalog = context.catalog();
     let statements = match Source::of(routine)? {
         Source::Sql(statements) => statements,
-        Source::PlPgSql(body) => {
-            let binder = Binder::new(context, &catalog);
-            return body.types.iter().try_for_each(|written| match binder.relation_as_type(written)? {
-                Some(_) => Ok(()),
-                None => binder.type_name(written).map(drop),
-            });
-        }
+        Source::PlPgSql(body) => return check_declared_types(&body, context),
     };
     let variables = input_variables(routine, &catalog);
     let scope = Scope::of_body(routine, &variables);
@@ -165,6 +162,15 @@ pub fn check_body(routine: &Routine, context: &Context) -> Result<()> {
         columns = if is_planned(syntax) { compile_in(scope, syntax, context)?.0.columns } else { None };
     }
     check_final_columns(routine, result_columns(&catalog, routine).as_deref(), columns.as_deref())
+}
+
+pub fn check_declared_types(body: &Body, context: &Context) -> Result<()> {
+    let catalog = context.catalog();
+    let binder = Binder::new(context, &catalog);
+    body.types.iter().try_for_each(|written| match binder.relation_as_type(written)? {
+        Some(_) => Ok(()),
+        None => binder.type_name(written).map(drop),
+    })
 }
 
 /// Checks that the last statement of a function in SQL gives what the function is declared to return.

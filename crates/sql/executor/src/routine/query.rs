@@ -4,11 +4,11 @@ use std::rc::Rc;
 
 use context::failure::{Failure, Outcome};
 use context::suspension::Frame;
-use context::{Context, table_locks};
+use context::table_locks;
 use governor::pinned;
 use parser::plpgsql::{Precedence, Query, Sql};
 use parser::{Syntax, parse, syntax_error};
-use planner::bind::{Reference, Scope, Variable, may_be_inlined};
+use planner::bind::{Reference, Scope, Variable, compile_in, may_be_inlined};
 use planner::expression::{Expr, Op};
 use planner::plan::{Action, Node, OutputColumn, Plan, Program};
 use protocol::rarely;
@@ -16,7 +16,7 @@ use transaction::{Isolation, Outer};
 use types::{Error, NO_MODIFIER, Result, Type, Value, code};
 
 use super::activation::{Activation, Origin, Typed, convert};
-use super::code::{Planned, check_final_columns, is_planned};
+use super::code::{Planned, Source, check_declared_types, check_final_columns, is_planned};
 use super::fetch::UnfinishedSet;
 use crate::Execution;
 use crate::locking::first_run::fail_behind_copy;
@@ -62,14 +62,6 @@ struct Dynamic {
     statements: Vec<Syntax>,
     variables: Vec<Variable>,
     values: Vec<Value>,
-}
-
-impl Dynamic {
-    fn plan(&self, statement: &Syntax, context: &Context) -> Result<(Rc<Planned>, Vec<Value>)> {
-        let plan = Planned::new(statement, scope_of_arguments(&self.variables), context)?;
-        let parameters = plan.inputs.iter().map(|it| self.values[it.0.variable].clone()).collect();
-        Ok((Rc::new(plan), parameters))
-    }
 }
 
 /// What the statements of an `EXECUTE` see.
@@ -150,12 +142,44 @@ impl<'a> Activation<'a> {
     /// What a statement has `done`, unless it must be done again under a newer catalog.
     pub async fn under_present_catalog<T>(&self, done: Outcome<T>) -> Outcome<T> {
         let error = match &done {
-            Ok(_) => None,
+            // The branch that leads to a `COMMIT` may have been chosen by the old catalog.
+            Ok(_) | Err(Failure::EndsTransaction { .. }) => None,
             Err(Failure::Sql(error)) if error.code != code::QUERY_CANCELED => Some(error),
             Err(_) => return done,
         };
         self.caller.context.require_present_catalog(self.caller.transaction, error).await?;
         done
+    }
+
+    /// Due before a `statement` runs by this `plan`, if it [may need](Self::may_need_newer_catalog) a newer catalog.
+    async fn require_present_meaning(
+        &self,
+        statement: &Syntax,
+        scope: Scope<'_>,
+        plan: &Planned,
+    ) -> Outcome<()> {
+        let context = self.caller.context;
+        let bind = || {
+            _ = compile_in(scope, statement, context);
+            if let Source::PlPgSql(body) = &self.code.source {
+                _ = check_declared_types(body, context);
+            }
+        };
+        context.require_present_meaning(self.caller.transaction, &plan.holds_between, bind).await
+    }
+
+    async fn plan_dynamic(
+        &self,
+        dynamic: &Dynamic,
+        statement: &Syntax,
+    ) -> Outcome<(Rc<Planned>, Vec<Value>)> {
+        let scope = scope_of_arguments(&dynamic.variables);
+        let plan = Planned::new(statement, scope, self.caller.context)?;
+        if self.may_need_newer_catalog() {
+            rarely(|| self.require_present_meaning(statement, scope, &plan)).await?;
+        }
+        let parameters = plan.inputs.iter().map(|it| dynamic.values[it.0.variable].clone()).collect();
+        Ok((Rc::new(plan), parameters))
     }
 
     /// Tells the caller which tables PostgreSQL would still be reading, if the last of these `statements` is a query.
@@ -178,6 +202,9 @@ impl<'a> Activation<'a> {
     async fn fresh_plan(&self, sql: &Sql) -> Outcome<Rc<Planned>> {
         let (context, services) = (self.caller.context, &self.caller.context.services);
         let plan = self.code.plan(sql, self.scope(), context)?;
+        if self.may_need_newer_catalog() {
+            rarely(|| self.require_present_meaning(&sql.syntax, self.scope(), &plan)).await?;
+        }
         if plan.program.assumptions.is_empty() {
             return Ok(plan);
         }
@@ -279,7 +306,7 @@ impl<'a> Activation<'a> {
         for statement in &dynamic.statements {
             self.begin_statement(None).await?;
             answer = if is_planned(statement) {
-                let (plan, parameters) = dynamic.plan(statement, self.caller.context)?;
+                let (plan, parameters) = self.plan_dynamic(&dynamic, statement).await?;
                 self.run_program(&plan.program, &parameters, wanted).await?
             } else {
                 self.afresh(|| self.run_utility(statement, scope_of_arguments(&dynamic.variables))).await?
@@ -303,7 +330,7 @@ impl<'a> Activation<'a> {
             Query::Dynamic { text, arguments } => {
                 let dynamic = self.dynamic(text, arguments).await?;
                 match &dynamic.statements[..] {
-                    [statement] if is_planned(statement) => dynamic.plan(statement, self.caller.context)?,
+                    [statement] if is_planned(statement) => self.plan_dynamic(&dynamic, statement).await?,
                     [statement] => return Err(unfit_for_loop(statement).unwrap_or_else(unfit).into()),
                     _ => return Err(unfit().into()),
                 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use catalog::{Catalog, Deferral, Object, Oid, Trigger};
-use context::failure::{Failure, Outcome};
+use context::failure::Outcome;
 use context::{Context, DeferredFiring};
 use planner::bind::Binder;
 use planner::plan::{Plan, Program};
@@ -13,18 +13,10 @@ use super::{exclusion, foreign};
 use crate::Execution;
 use crate::routine::trigger::{Firing, Operation};
 
-/// Does what is no longer deferred, which is everything if the transaction `is_ending`. It counts as a statement.
+/// Does what is no longer deferred, which is everything if the transaction `is_ending`. It is one run of a statement.
 pub async fn check_deferred(context: &Context, transaction: &Transaction, is_ending: bool) -> Outcome<()> {
-    transaction.begin_statement();
-    let (program, mark) =
-        (Program { writes: true, ..Program::internal(Plan::default(), Vec::new(), 0) }, context.mark());
-    loop {
-        match Execution::new(context, transaction, &program, &[]).catch_up_on_constraints(is_ending).await {
-            Err(failure) if failure.is_rerun() => context.go_back_to(&mark),
-            Err(Failure::Sql(error)) => return Err(Failure::confirmed(error, transaction).await),
-            done => return done,
-        }
-    }
+    let program = Program { writes: true, ..Program::internal(Plan::default(), Vec::new(), 0) };
+    Execution::new(context, transaction, &program, &[]).catch_up_on_constraints(is_ending).await
 }
 
 /// `None` if it has been dropped since.

@@ -155,6 +155,7 @@ impl Execution<'_> {
         let Merging { merge, input, found_at, .. } = *merging;
         let matched = steps.iter().enumerate().filter_map(|(index, step)| Some((index, [step.key.clone()?])));
         let (mut found, target) = (Found::new(found_at, matched), Target::of_write(merge, input));
+        found.are_last = true;
         let rekeyed = self.rekeyed_among(rows, steps.iter().map(|step| (step.place, step.write))).await?;
         let lock = async |keys: &[[Key; 1]], indexes: &[usize]| {
             let whole = keys.iter().zip(indexes).filter(|it| rekeyed.contains(&steps[*it.1].place));

@@ -133,6 +133,38 @@ impl Session {
         super::run::end_statement(&transaction, done).await
     }
 
+    /// Runs the checks and triggers that are no longer deferred, as a statement. If they have to start again, they take
+    /// the catalog of the snapshot at which they do.
+    pub(super) async fn check_deferred(&mut self, is_ending: bool) -> Outcome<()> {
+        let (transaction, mut plans) = (self.begin().transaction.clone(), 1);
+        transaction.begin_statement();
+        let done = loop {
+            let mark = self.context.mark();
+            match self.interruptible(executor::check_deferred(&self.context, &transaction, is_ending)).await {
+                Err(failure) if failure.is_rerun() => {}
+                Err(failure)
+                    if failure.is_schema_change()
+                        && plans < super::run::MOST_PLANS
+                        && transaction.undo_outdated_statement() =>
+                {
+                    (plans, self.begin().is_snapshot_spent) = (plans + 1, true)
+                }
+                done => break done,
+            }
+            self.context.go_back_to(&mark);
+            if transaction.outrun_schema_versions().is_some()
+                && let Err(failure) = self.load_catalog().await
+            {
+                break Err(failure);
+            }
+        };
+        match done {
+            // The commit goes on within this statement's limits.
+            Ok(()) if is_ending => Ok(()),
+            done => super::run::end_statement(&transaction, done).await,
+        }
+    }
+
     /// Ends the transaction, whether or not it commits.
     pub(super) fn commit(&mut self) -> impl Future<Output = Outcome<()>> {
         governor::boxed(|| self.commit_and_end())
@@ -160,9 +192,12 @@ impl Session {
         if let Some(spill) = self.spill_due(true) {
             rarely(|| self.spill(spill)).await.inspect_err(|_| self.rollback())?;
         }
-        let Some(open) = &self.open else { return Ok(()) };
+        if self.open.is_none() {
+            return Ok(());
+        }
         let mut revocation = None;
         let checked = async {
+            let open = self.open.as_ref().expect("it is open");
             if open.transaction.has_changed_schema() {
                 if self.context.has_stale_authors() {
                     match rarely(|| self.interruptible(self.context.review_rights(&open.transaction))).await {
@@ -176,9 +211,9 @@ impl Session {
                 self.context.require_no_lost_right()?;
             }
             if self.context.has_obligations() {
-                let checks = executor::check_deferred(&self.context, &open.transaction, true);
-                rarely(|| self.interruptible(checks)).await?;
+                rarely(|| self.check_deferred(true)).await?;
             }
+            let open = self.open.as_ref().expect("it is open");
             self.context.assert_nothing_pending();
             self.context.check_discarded_runs()?;
             if !self.context.locks.are_none() && self.context.has_snapshot.get() {
@@ -293,8 +328,8 @@ impl Session {
 
     /// Does what temporary tables ask for ON COMMIT, once their deferred constraints have been checked.
     async fn settle_temporary_tables(&mut self) -> Outcome<()> {
-        let transaction = self.load_catalog().await?;
-        self.interruptible(executor::check_deferred(&self.context, &transaction, true)).await?;
+        self.load_catalog().await?;
+        self.check_deferred(true).await?;
         self.edit_catalog(async |session, transaction| {
             ddl::prepare_commit(&session.context, transaction).await
         })

@@ -1,6 +1,6 @@
 //! Does a Parse, a Bind and a Describe again, when what they worked out rests on a catalog that has been left behind.
 //!
-//! PostgreSQL's Parse waits for a change of its tables, and then keeps others out. Here it takes no lock, and its
+//! PostgreSQL's Parse waits for a change of its tables, and then keeps others out. Here it seldom takes a lock, and its
 //! transaction may be run again. So a statement is at first only a *draft*.
 //!
 //! Invariant: a draft runs only with the types that its Parse would infer under the catalog that it runs in, its own
@@ -14,7 +14,9 @@ use std::rc::{Rc, Weak};
 
 use catalog::Catalog;
 use context::failure::{Failure, Outcome};
+use context::table_locks;
 use parser::{Syntax, ast};
+use transaction::{Isolation, Transaction};
 use types::{Category, Result, Type, Value};
 
 use super::portal::with_settings;
@@ -50,9 +52,7 @@ pub struct Draft {
 #[derive(Default)]
 struct Origin {
     declared: Vec<Type>,
-    /// [`Counts::rests`] at the first analysis.
-    made_at: u64,
-    /// The parameters' types, if they have changed in a later transaction than that, and the client has not been told.
+    /// The parameters' types, at the first analysis, if they have changed since, and the client has not been told.
     former_types: RefCell<Option<Vec<Type>>>,
     /// For a `PREPARE`: what it called those.
     type_names: OnceCell<Vec<ast::Node>>,
@@ -186,11 +186,32 @@ impl Prepared {
 }
 
 impl Session {
+    /// Under PostgreSQL's READ COMMITTED, a write whose parameters get their types from its tables waits for an open change
+    /// of those. Its client may rely on the types from now on.
+    pub(super) async fn await_changes_of_its_tables(&mut self, prepared: &Prepared) -> Outcome<()> {
+        let Some(statement) = prepared.statement.as_ref().filter(|it| it.query().is_some()) else {
+            return Ok(());
+        };
+        self.check_may_grow()?;
+        self.preview_catalog().await?;
+        let context = &self.context;
+        if context.isolation_level() != Isolation::ReadCommitted || context.state.borrow().read_only {
+            return Ok(());
+        }
+        let program = prepared.plan(statement, context)?;
+        if !program.changes_rows || program.parameters == prepared.parameters {
+            return Ok(());
+        }
+        let lock = async |session: &Session, transaction: &Transaction| {
+            let program = prepared.plan(statement, &session.context)?;
+            table_locks::await_changes(&session.context, transaction, &program).await
+        };
+        Box::pin(self.edit_catalog(lock)).await
+    }
+
     /// For a statement that has just been `analyzed`, with these `declared` types. `None` if nothing was worked out.
     pub(super) fn draft_of(&self, analyzed: &Prepared, declared: &[Type]) -> Option<Rc<Draft>> {
-        let origin = || {
-            Rc::new(Origin { declared: declared.to_vec(), made_at: self.counts.rests, ..Origin::default() })
-        };
+        let origin = || Rc::new(Origin { declared: declared.to_vec(), ..Origin::default() });
         let has_query = analyzed.statement.as_ref()?.query().is_some();
         let has_result = analyzed.columns.is_some()
             || analyzed.parameters != declared
@@ -315,7 +336,7 @@ impl Session {
         let keeps_types = types != new.parameters;
         if keeps_types {
             new = self.analyze(&old.as_declared(types)).await?;
-        } else if has_other_types && origin.made_at != self.counts.rests {
+        } else if has_other_types && !self.is_of_lost_try(old) {
             origin.former_types.borrow_mut().get_or_insert_with(|| old.parameters.clone());
         }
         let has_other_columns = !have_same_shape(old.columns.as_ref(), new.columns.as_ref());

@@ -84,12 +84,13 @@ impl Session {
         if let Some((plan, parameters)) = self.bind_single_read(target, exchange) {
             let start = client.position();
             exchange.acknowledge(plan.program.columns.as_deref(), client);
-            match self.read_singly(&plan, &parameters, (&exchange.result_formats, start), client).await {
+            let read = self.read_singly(&plan, &parameters, (&exchange.result_formats, start), client).await;
+            if target.0.is_deferred && !matches!(read, Ok(false)) {
+                self.settle_deferred(exchange.statement, &target.0, &plan);
+            }
+            match read {
                 Ok(false) => {}
                 Ok(true) => {
-                    if target.0.is_deferred {
-                        self.settle_deferred(exchange.statement, &target.0, &plan);
-                    }
                     self.history = None;
                     self.await_client();
                     return Ok(());
@@ -240,7 +241,7 @@ impl Session {
         })
     }
 
-    /// The statement has now been planned at a snapshot, which fixes the types of its parameters and of its result.
+    /// The statement has now been run, which fixes the types of its parameters and of its result.
     fn settle_deferred(&mut self, name: &str, deferred: &Prepared, SinglePlan { program, .. }: &SinglePlan) {
         let settled = Prepared {
             columns: program.columns.clone(),

@@ -1,7 +1,6 @@
 //! The statements that are neither queries nor transaction control.
 
 use std::hash::BuildHasher;
-use std::pin::pin;
 use std::rc::Rc;
 
 use context::failure::{Failure, Outcome};
@@ -373,7 +372,7 @@ impl Session {
             required(&required(&prepare.query)?.node)?,
             foldhash::fast::FixedState::default().hash_one(&prepare.name),
         );
-        self.define(&prepare.name, Some(statement), types, false).await?;
+        self.define(&prepare.name, Some(statement), types, None).await?;
         self.find_prepared(&prepare.name)?.note_type_names(&prepare.argtypes);
         Ok("PREPARE")
     }
@@ -496,13 +495,9 @@ impl Session {
             // Deferred triggers may write.
             self.run_portals_ahead().await?;
         }
-        let transaction = self.preview_catalog().await?;
+        self.preview_catalog().await?;
         self.context.set_constraint_modes(set)?;
-        self.within_statement(
-            &transaction,
-            pin!(executor::check_deferred(&self.context, &transaction, false)),
-        )
-        .await?;
+        self.check_deferred(false).await?;
         Ok("SET CONSTRAINTS")
     }
 }

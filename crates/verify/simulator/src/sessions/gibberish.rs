@@ -150,7 +150,7 @@ impl Connection {
             let types: Vec<u32> = (0..dice.between(0..=2))
                 .map(|_| dice.pick(&[0, 0, 0, 20, 25, 1007, 1184, 1700, 3802]))
                 .collect();
-            session.prepare("", text, &types).await?;
+            session.prepare_to_bind("", text, &types).await?;
             let values: Vec<_> =
                 session.describe_statement("").await?.0.iter().map(|_| value(dice)).collect();
             let values: Vec<_> =

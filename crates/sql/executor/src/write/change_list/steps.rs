@@ -3,16 +3,16 @@
 //! Invariant: after each step, the rows of a published table satisfy its unique indexes and exclusion constraints. A
 //! subscriber checks them row by row, whereas a statement here is checked at its end.
 
-use catalog::{Deferral, Generated, Object, Table};
+use catalog::{Deferral, Object, Table};
 use context::{Context, pace};
 use planner::plan::Layout;
-use protocol::{HashMap, Key, TableId};
+use protocol::{HashMap, HashSet, Key, TableId};
 use transaction::{Following, Transaction};
 use types::{Error, Result, Value, code};
 
 use super::{is_watched, note_update, split_updates};
 use crate::write::exclusion::Excluder;
-use crate::{Change, Changes, complete_row, unique_violation};
+use crate::{Change, Changes, unique_violation};
 
 /// A larger statement is not worth putting in order for a table that probably nobody reads.
 const MOST_UNWATCHED_ROWS: usize = 1 << 18;
@@ -46,20 +46,9 @@ fn sides(change: &Change) -> [Option<&[Value]>; 2] {
 /// The keys that `row` has in the unique indexes of its table, but for those that cannot be computed. If it needs a new
 /// entry for such a one, its write fails.
 pub fn unique_keys(context: &Context, layout: &Layout, row: &[Value], scratch: &mut Vec<u8>) -> Vec<Key> {
-    each_unique_key(context, layout, row, scratch).flatten().collect()
-}
-
-fn each_unique_key(
-    context: &Context,
-    layout: &Layout,
-    row: &[Value],
-    scratch: &mut Vec<u8>,
-) -> impl Iterator<Item = Result<Key>> {
     let unique = layout.table.indexes.iter().enumerate().filter(|it| it.1.is_unique() && it.1.ready);
-    unique.filter_map(move |(index, _)| {
-        let entry = layout.entry(index, row, context, scratch);
-        entry.map(|entry| entry.filter(|it| it.unique).map(|it| it.key)).transpose()
-    })
+    let entries = unique.filter_map(|(index, _)| layout.entry(index, row, context, scratch).ok()?);
+    entries.filter(|it| it.unique).map(|it| it.key).collect()
 }
 
 /// One statement's changes to one table, on their way into the change list.
@@ -68,8 +57,8 @@ pub(super) struct Steps<'a> {
     transaction: &'a Transaction,
     layout: &'a Layout,
     rows: &'a [Change],
-    /// What has become of some of the rows ahead of their own steps, by their places. `None` if they are gone.
-    parked: HashMap<usize, Option<Vec<Value>>>,
+    /// The places of the rows that have been told as deleted, ahead of their own steps.
+    deleted: HashSet<usize>,
     has_split: bool,
     scratch: Vec<u8>,
     /// The rows before this place have their steps.
@@ -116,7 +105,7 @@ impl<'a> Steps<'a> {
             transaction,
             layout,
             rows,
-            parked: HashMap::default(),
+            deleted: HashSet::default(),
             has_split: false,
             scratch: Vec::new(),
             next: 0,
@@ -156,12 +145,11 @@ impl<'a> Steps<'a> {
     }
 
     fn add_change(&mut self, place: usize, new: Option<&[Value]>) {
-        let (layout, scratch, parked) = (self.layout, &mut self.scratch, self.parked.remove(&place));
-        let found = parked.as_ref().and_then(|row| Some(layout.encode(row.as_ref()?, scratch)));
-        let old = parked.as_ref().map_or(sides(&self.rows[place])[0], Option::as_deref);
+        let (layout, scratch) = (self.layout, &mut self.scratch);
+        let old = sides(&self.rows[place])[0].filter(|_| !self.deleted.contains(&place));
         let [old, new] = [old, new].map(|row| row.map(|row| layout.row_key(row, scratch)));
         if old.is_some() || new.is_some() {
-            self.transaction.add_step(TableId(layout.table.oid), [old, new], found, governor::memory_left);
+            self.transaction.add_step(TableId(layout.table.oid), [old, new], governor::memory_left);
         }
     }
 
@@ -208,52 +196,30 @@ impl<'a> Steps<'a> {
             };
             match givers.get(&key) {
                 Some(&giver) if !is_begun[giver] => waiting.push(giver),
-                Some(&giver) if !is_done[giver] => self.park(giver, &key)?,
+                Some(&giver) if !is_done[giver] => self.break_cycle(giver, &key)?,
                 _ => {}
             }
         }
         Ok(())
     }
 
-    /// Rows have swapped unique values, so no order will do. The one at `place` first gives `key` up for a NULL.
-    fn park(&mut self, place: usize, key: &Key) -> Result<()> {
+    /// Rows have swapped unique values, so no order will do for a subscriber, and none may be waiting for the table. Other
+    /// consumers get the updates as they are. But steps go by primary keys, so the row at `place` gives up such a `key`
+    /// by being deleted, and is inserted again in its turn.
+    fn break_cycle(&mut self, place: usize, key: &Key) -> Result<()> {
         let (layout, context) = (self.layout, self.context);
-        let unparked = || sides(&self.rows[place])[0].map(<[Value]>::to_vec);
-        let Some(row) = self.parked.get(&place).cloned().unwrap_or_else(unparked) else { return Ok(()) };
-        if layout.table.indexes[index_of(layout, key)].exclusion.is_some() {
-            return self.split(place, key, &row);
-        }
-        let held = self.unique_keys(Some(&row));
-        if !held.contains(key) {
+        let Some(row) = sides(&self.rows[place])[0].filter(|_| !self.deleted.contains(&place)) else {
             return Ok(());
-        }
-        for (column, _) in layout.table.visible().filter(|(_, column)| column.generated != Generated::Stored)
-        {
-            let mut parked = row.clone();
-            parked[column] = Value::Null;
-            if complete_row(layout, &mut parked, context, |_| false).is_ok()
-                && each_unique_key(context, layout, &parked, &mut self.scratch)
-                    .all(|kept| kept.is_ok_and(|kept| kept != *key && held.contains(&kept)))
-            {
-                self.add_change(place, Some(&parked));
-                self.parked.insert(place, Some(parked));
-                return Ok(());
-            }
-        }
-        self.split(place, key, &row)
-    }
-
-    /// Has `row` give `key` up by being deleted, and be inserted again in its turn.
-    fn split(&mut self, place: usize, key: &Key, row: &[Value]) -> Result<()> {
-        let (layout, context) = (self.layout, self.context);
-        // To delete the row and insert it again would wipe a subscriber's own columns, or stop one that gets no deletes.
+        };
         if !std::mem::replace(&mut self.has_split, true) {
             let table_event = split_updates(context, self.transaction, &layout.table)
                 .ok_or_else(|| refuse_swap(layout, key, row, context))?;
             self.transaction.add_step_before_write(TableId(layout.table.oid), &table_event);
         }
-        self.add_change(place, None);
-        self.parked.insert(place, None);
+        if index_of(layout, key) == 0 {
+            self.add_change(place, None);
+            self.deleted.insert(place);
+        }
         Ok(())
     }
 }
