@@ -38,7 +38,7 @@ All were found by the tester of these fixes, a model. The tests of the first thr
   The first try never let such a statement change its types. It was dropped unrun, since a second run in text format would have lost its time zone again.
   The test is `a_binary_parameter_keeps_the_type_that_it_was_prepared_with.py`.
 - **A named statement got its types at its first Bind (S1),** if its thread had a plan for the text. A migration in between gave the same garbage. A named statement with inferred types is now analyzed at its Parse, which costs a snapshot, unmeasured.
-  The unnamed statement is still put off, so one that is parsed in one request and bound in binary format after a migration remains exposed, by a reading of the code.
+  [An unnamed one](bugs/an-unnamed-statement-got-its-types-at-its-bind.md) followed later.
   The test is `a_statement_that_others_have_planned_gets_its_types_at_its_parse.py`.
 - **A lone query of asyncpg got 40001 beside a new column (S5, caused by drafts).** `parse_again` gave up before `check_columns` could give the 0A000 on which asyncpg prepares again. Outside a block, that check now comes first.
   The test is `a_lone_query_of_asyncpg_outlasts_a_new_column.py`.

@@ -103,6 +103,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A child was accepted under a parent that was replaced](a-child-was-accepted-under-a-replaced-parent.md)
 - [A closed source still drew numbers](a-closed-source-still-drew-numbers.md)
 - [A cluster had left the ports on which it was sought](a-cluster-left-the-ports-on-which-it-was-sought.md)
+- [A cold start without checkers called no roll](a-cold-start-without-checkers-called-no-roll.md)
 - [A column called system_user could not be read](a-column-called-system-user-could-not-be-read.md)
 - [A column in an IN list changed the type of its constants](a-column-in-a-list-changed-its-constants-types.md)
 - [A column that a trigger names could change its type](a-triggers-column-changes-its-type.md)
@@ -110,6 +111,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A comment on a view failed its readers](a-comment-on-a-view-fails-its-readers.md)
 - [A commit on barely later images of the journals was dropped in silence](barely-later-journals-were-dropped-in-silence.md)
 - [A commit waited for a snapshot that was lost](a-commit-waited-for-a-lost-snapshot.md)
+- [A concurrent build hung behind a chain of waits](a-concurrent-build-hung-behind-a-chain-of-waits.md)
 - [A concurrent change waited for the writers that waited for it](a-concurrent-change-waited-for-its-own-waiters.md)
 - [A condition split a group of equal values](a-condition-split-a-group-of-equal-values.md)
 - [A copied zero byte was an empty string](a-copied-zero-byte-was-an-empty-string.md)
@@ -262,6 +264,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A join was sampled before its lock](a-join-was-sampled-before-its-lock.md)
 - [A journal filled its lost positions again, and nobody noticed](a-journal-filled-its-lost-positions-again.md)
 - [A key that was declared twice was made twice](a-key-that-was-declared-twice-was-made-twice.md)
+- [A key whose column kept its type stayed off](a-key-that-kept-its-type-stayed-off.md)
 - [A lagging router hid a refilled journal](a-lagging-router-hid-a-refilled-journal.md)
 - [A large `DELETE` took a rival's NULL for no change](a-large-delete-took-null-for-no-change.md)
 - [A large delete stopped every stream for good](old-rows-stopped-a-stream.md)
@@ -499,6 +502,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A restriction came before an earlier cascade](a-restriction-came-before-an-earlier-cascade.md)
 - [A resumed backup mixed two histories](a-resumed-backup-mixed-two-histories.md)
 - [A retried pipeline kept its first oids](a-retried-pipeline-kept-its-first-oids.md)
+- [A retry filled the gap of an absent gateway](a-retry-filled-the-gap-of-an-absent-gateway.md)
 - [A retry found a constraint that then vanished](a-retry-found-a-constraint-that-then-vanished.md)
 - [A retry that set its sequence further on failed](a-retry-that-set-its-sequence-further-failed.md)
 - [A revision was kept out by its own attempt](a-revision-was-kept-out-by-its-own-attempt.md)
@@ -536,6 +540,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A row that was waited for lost its place when another index won](a-rival-index-sorted-a-row-by-its-new-value.md)
 - [A row was checked from a later snapshot than that of its read](a-row-was-checked-from-after-its-read.md)
 - [A row was computed from another row's values](a-row-was-computed-from-another-rows-values.md)
+- [A row was left out while its writer was bringing it back](a-row-was-left-out-while-its-writer-brought-it-back.md)
 - [A row whose index entry failed could not be deleted](a-row-whose-entry-failed-could-not-be-deleted.md)
 - [A row's constructor passed for leakproof](a-rows-constructor-passed-for-leakproof.md)
 - [A running statement overlooked setval, if its clock had stood still](a-running-statement-overlooked-setval.md)
@@ -647,6 +652,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A swap missed the rows of a reloaded partition](a-swap-missed-a-reloaded-partition.md)
 - [A swap of a view missed a turn of the view below it](a-swap-missed-a-turn-of-the-view-below.md)
 - [A swap of schemas left a row behind](a-swap-of-schemas-left-a-row-behind.md)
+- [A swap of unique values was sent with a false NULL](a-swap-was-sent-with-a-false-null.md)
 - [A switch stopped the primary although it could not succeed](a-switch-stopped-the-primary-in-vain.md)
 - [A table changed under a loop's function](a-table-changed-under-a-loops-function.md)
 - [A table changed under its deferred checks](a-table-changed-under-its-deferred-checks.md)
@@ -862,6 +868,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [An unfinished change had lasting effects](an-unfinished-change-had-effects.md)
 - [An unfinished check was copied](an-unfinished-check-was-copied.md)
 - [An unnamed statement failed for a new column](an-unnamed-statement-failed-for-a-new-column.md)
+- [An unnamed statement got its types at its Bind](an-unnamed-statement-got-its-types-at-its-bind.md)
 - [An update did not lock its parent's table](an-update-did-not-lock-its-parents-table.md)
 - [An update through a root lacked its old row](an-update-through-a-root-lacked-its-old-row.md)
 - [An update through a view took the table's default](an-update-through-a-view-took-the-tables-default.md)

@@ -19,7 +19,8 @@ The lease's removal took no lock, and so would have failed the idle writer with 
 
 `waiting_builds::a_build_that_times_out_neither_waits_for_an_idle_writer_nor_fails_it` and `tests/bugs/schema/a_cancelled_index_build_does_not_wait_for_an_idle_writer.py`.
 
-## Open: what this fix caused
+## What this fix caused
 
-The tester of these fixes, a model, found that a cancelled `ADD CHECK` now stays in force for as long as the table's writers overlap (S5). Each try at removing it waits only 100 ms for them. To wait longer would stop new writers meanwhile, and not to wait would fail the open ones.
-The fix stays, since a build that cannot be cancelled was worse. `schema/a_cancelled_change_of_a_busy_table_goes_away.py` is marked.
+The tester of these fixes, a model, found that a cancelled `ADD CHECK` stayed in force for as long as the table's writers overlap (S5). Each try at removing it waits only 100 ms for them. To wait longer would stop new writers meanwhile, and not to wait would fail the open ones.
+But a writer that goes on enforcing a check does no harm. So the removal of an unfinished check is now [a change that writers cannot notice](../changes-that-writers-cannot-notice.md), and waits for nobody.
+An unfinished index or foreign key still needs a moment without writers. PostgreSQL leaves a cancelled concurrent build's index until somebody drops it. `schema/a_cancelled_change_of_a_busy_table_goes_away.py` is the test.

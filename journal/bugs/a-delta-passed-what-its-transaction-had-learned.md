@@ -37,11 +37,20 @@ To force that move, the searcher commits its counter's whole row. We first only 
 A transaction that updates a counter and then finds a row locked gets 40001 if another transaction changes that counter meanwhile. One with a delta and a lock or another write gets it if such a transaction commits first.
 That is needless if it had taken its locks before its delta. Until the cluster has version 11, only the first of the two rules is in force.
 
-The tester of this fix, a model, found that a holder with only a child's hint still passed, which is mended. These remain open, with two marked tests in `tests/bugs/isolation`:
+## Variants that were found afterwards
 
-- The update and the search are in one statement, so the delta is not yet among the writes when the row is skipped. The lock's operator would have to tell the transaction of the statement's unwritten changes.
-- A session's advisory lock is refused, or `statement_timeout` ends a wait. Neither passes the one place that notes a refusal.
+The tester of this fix, a model, found the first three, and a developer the others by listing how a wait can end.
+
+| variant | fix |
+|---|---|
+| The holder had only a child's hint | Any other write counts as possibly holding a key |
+| The update and the search, or the try for an advisory lock, are in one statement | The executor repeats the refusal once it has made its writes |
+| A session's advisory lock is refused, or a timeout, a cancel or a deadlock ends a wait | Every request for a lock notes that it waits. A rollback to a savepoint, which is the only way on, takes an unfinished wait for a refusal |
+| The holder has given its lock back, by an unlock or a rollback | Whoever has asked for a lock or has rolled back looks at the turns |
+| The other has rolled its own update back | Its commit touches the row all the same |
+
+A statement that *fails* at a lock before it has written its own update still tells the transaction nothing. It has no effect, so it is no other than one that was cancelled.
 
 ## Tests
 
-`tests/stories/isolation/turns_at_counters.story`, and three mutants.
+`tests/stories/isolation/turns_at_counters.story`, and six mutants.

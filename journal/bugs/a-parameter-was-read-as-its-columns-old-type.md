@@ -13,7 +13,7 @@ The statement was planned again, or retried, with the types that its Parse had i
 ## Fix
 
 [The Parse and the Bind are done again](../drafts-of-prepared-statements.md), also for a named statement at its first run and for `PREPARE`. That page has the cost.
-A statement that was described in an earlier transaction keeps its types, as in PostgreSQL. There its Parse would have waited, so the marked story of 42804 stays open.
+A statement that was described in an earlier transaction keeps its types, as in PostgreSQL. There its Parse would have waited, [as it now does](an-unnamed-statement-got-its-types-at-its-bind.md) under PostgreSQL's READ COMMITTED.
 
 ## Tests
 

@@ -24,8 +24,6 @@ A routine's statements share the catalog of the client's statement. That was run
 | Let the routine go on under the newer catalog | Not built. Its callers' plans, paused loops and variables rest on the older one |
 | Run again if the change could matter | Chosen |
 
-A routine still does not notice a new function or table that hides one which it can find already.
-
 ## Cost
 
 A routine that asks about the catalog starts again for each lasting change of schema that it meets, and fails with 40001 after 16. Otherwise each statement of a routine tests whether its snapshot has left the catalog behind.
@@ -34,12 +32,12 @@ A routine that asks about the catalog starts again for each lasting change of sc
 
 `tests/stories/routines/newer_catalogs.story`.
 
-## Still open
+## What was found afterwards
 
-Both were found by the tester of these fixes, a model. Their marked tests are in `tests/bugs/schema`.
+Both were found by the tester of these fixes, a model, and have stories in the same file.
 
-- **A needless 40001 (S5), which this fix caused.** A deferred trigger that asks the catalog anything fails its `COMMIT` beside any lasting change of schema, since nothing can run it again.
-  To let it pass when objects have only been added was weighed and not built: `to_regclass` would then miss the holder's new table, and an error would become a wrong answer. It needs a record of what was asked, or a way to run deferred triggers again.
-  The test is `a_deferred_trigger_that_asks_the_catalog_outlasts_an_unrelated_table.py`.
-- **Variants that it misses (S2).** They are a table's row type, a name that now resolves otherwise, a branch that begins with `COMMIT`, and a deferred trigger's types and sequences. No fix has been tried.
-  The test is `a_routine_that_waited_sees_its_holders_row_types_and_names.py`.
+- **Variants that it missed (S2):** a table's row type, a name that now resolves otherwise, a branch that begins with `COMMIT`, and a trigger's types and sequences.
+  Before each statement of such a routine, that statement and the routine's declared types are now bound once more on [a catalog that records its questions](../dependencies-from-the-binding.md). If the newer catalog would answer one otherwise, the client's statement starts again.
+  That is exact, so it also serves a `COPY`'s trigger. To count every new column or namesake as a change was weighed: one new tenant's schema would have restarted every long routine.
+  It costs a copy of the catalog for each statement and pair of versions, and for each `EXECUTE`, but only while a routine with locks is behind a change of some name or row type.
+- **A needless 40001 (S5), which the first fix caused.** A deferred trigger that asked the catalog anything failed its `COMMIT` beside any lasting change of schema. The deferred work now starts again under the newer catalog, as a statement does.

@@ -1329,7 +1329,7 @@ fn a_cursor_that_locks_passes_over_the_rows_that_its_transaction_has_changed_sin
 
 #[test]
 fn a_cursor_locks_each_row_as_it_is_fetched_and_gives_it_as_it_is_then() {
-    for setting in ["SELECT 1", READ_COMMITTED] {
+    for (setting, free) in [("SELECT 1", "4; 8; 9"), (READ_COMMITTED, "8; 9")] {
         tell(
             &format!("{SETUP}; INSERT INTO jobs SELECT generate_series(3, 9), 0, ''; {setting}"),
             &format!(
@@ -1345,7 +1345,7 @@ fn a_cursor_locks_each_row_as_it_is_fetched_and_gives_it_as_it_is_then() {
                 a UPDATE jobs SET note = 'a' WHERE id = 3           => UPDATE 1
                 b UPDATE jobs SET note = 'c' WHERE id IN (6, 7)     => UPDATE 2
                 a FETCH ALL open                                    => 6 | c; 7 | c
-                b {FREE}                                            => 4; 8; 9
+                b {FREE}                                            => {free}
                 a COMMIT                                            => COMMIT"
             ),
         );

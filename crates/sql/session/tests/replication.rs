@@ -253,7 +253,11 @@ fn the_rows_of_a_statement_come_in_an_order_that_breaks_no_unique_index() {
     assert_eq!(world.ask(&mut writer, "UPDATE t SET n = 3 - n"), "ERROR 23505");
     assert_eq!(world.ask(&mut writer, "UPDATE t SET id = 5 - id"), "ERROR 23505");
     run_all(&mut world, &mut writer, &["DROP PUBLICATION p"]);
-    check(&mut world, &mut writer, &[("UPDATE t SET n = 3 - n", "UPDATE: id:3 n:1, UPDATE: id:2 n:2")]);
+    check(
+        &mut world,
+        &mut writer,
+        &[("UPDATE t SET n = 3 - n", "DELETE: id:2, UPDATE: id:3 n:1, INSERT: id:2 n:2")],
+    );
     run_all(&mut world, &mut writer, &["UPDATE t SET id = 5 - id"]);
     assert_eq!(consume(&mut world).map(|changes| changes.len()), Ok(5));
 }

@@ -91,8 +91,8 @@ fn is_publication_missing(context: &Context) -> bool {
     context.has_slot_without_publication(|name| published(&context.catalog()).1.contains(name))
 }
 
-/// For updates of `table` that a subscriber could not apply, or that are to be told as deletes and inserts, of which it may be sent
-/// only one. So the commit fails if the table is published first. The step that is returned stops a stream at a publication that is
+/// For updates of `table` that are to be told as deletes and inserts. A subscriber may be sent only one
+/// of the two, so the commit fails if the table is published first. The step that is returned stops a stream at a publication that is
 /// made later. `None` if a subscriber is waiting for the table already, or may be.
 pub fn split_updates(context: &Context, transaction: &Transaction, table: &Table) -> Option<Step> {
     if is_published(&context.catalog(), table.oid) || is_publication_missing(context) {

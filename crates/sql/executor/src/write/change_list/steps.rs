@@ -203,9 +203,8 @@ impl<'a> Steps<'a> {
         Ok(())
     }
 
-    /// Rows have swapped unique values, so no order will do for a subscriber, and none may be waiting for the table. Other
-    /// consumers get the updates as they are. But steps go by primary keys, so the row at `place` gives up such a `key`
-    /// by being deleted, and is inserted again in its turn.
+    /// Rows have swapped unique values, so no order will do. The one at `place` gives `key` up by being deleted, and is
+    /// inserted again in its turn. That would wipe a subscriber's own columns, so none may be waiting for the table.
     fn break_cycle(&mut self, place: usize, key: &Key) -> Result<()> {
         let (layout, context) = (self.layout, self.context);
         let Some(row) = sides(&self.rows[place])[0].filter(|_| !self.deleted.contains(&place)) else {
@@ -216,10 +215,8 @@ impl<'a> Steps<'a> {
                 .ok_or_else(|| refuse_swap(layout, key, row, context))?;
             self.transaction.add_step_before_write(TableId(layout.table.oid), &table_event);
         }
-        if index_of(layout, key) == 0 {
-            self.add_change(place, None);
-            self.deleted.insert(place);
-        }
+        self.add_change(place, None);
+        self.deleted.insert(place);
         Ok(())
     }
 }
