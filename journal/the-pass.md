@@ -120,6 +120,7 @@ No cure short of asking helps against a client that goes back in time together w
 The first idea was any permanent address. But the first virtual machine that was looked at had `02:fc:00:00:00:01`, which is not one that a maker gives out. So only addresses without the local bit count.
 
 That left most virtual machines with the boot id, so after a loss of power their passes needed an operator. The seat now also takes the UUID from the firmware or the hypervisor, EC2's instance id, or a name that an operator gives.
+At first those counted only without such an address. But a clone may keep its original's address (S3, found by a model that read the code), so now all names count together.
 None of these has been tried on a real hypervisor. The tests plant the files.
 
 A machine with no name at all still needs the operator, and no protocol can mend that. After its reboot it has the same disk, the same address and a new boot id, and so has a clone whose original is only frozen.

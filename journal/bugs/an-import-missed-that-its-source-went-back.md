@@ -10,7 +10,8 @@ Found by the tester of clients and connectors, a model. It is in 0.4.0.
 
 A timeline would not do, since a copy of a disk keeps it. We thought of reading the stream again from the slot, to look for the last transaction that was applied. That decodes the log twice after each restart. [A later fix](an-import-kept-rows-that-its-source-had-lost.md) does it all the same.
 
-**What is left.** A source that is put back with its memory, and writes past the position, is noticed only by a comparison.
+**With its memory.** A source that is put back with its memory keeps its time of start, and was noticed only by a comparison (S1, named by a review). The importer now looks for its last transaction whenever it begins to follow, whatever that time says.
+That decodes again what the slot has not been told of, at each reconnection. Only a source that has no room to decode is still trusted by its time of start. `import/a_cut_over_notices_a_source_that_was_put_back_with_its_memory.py` plants that time, since no virtual machine was at hand.
 
 **Cost.** PostgreSQL saves a slot's position only now and then. So after a harmless restart too, `--no-compare` may compare every table. [That is mended](a-restart-of-the-source-undid-no-compare.md).
 

@@ -3,18 +3,11 @@
 Promises D78, D109, D122. This is a variant of an_import_notices_that_its_source_has_gone_back.py, in which the source's log is no longer too short.
 """
 # Slow set: takes long.
-from _import import Import
+from _import import Import, while_stopped
 from _subscriber import eventually
 from rig import *
 
 ROWS = "SELECT note, count(*) FROM orders GROUP BY note ORDER BY note"
-
-
-def while_stopped(data, *command):
-    control = [*["runuser", "-u", "nobody", "--"] * (os.geteuid() == 0), POSTGRES / "pg_ctl", "-D", data, "-w", "-l", f"{data}.log"]
-    subprocess.run([*control, "-m", "immediate", "stop"], cwd="/", check=True, stdout=subprocess.DEVNULL)
-    subprocess.run(command, check=True)
-    subprocess.run([*control, "restart"], cwd="/", check=True, capture_output=True)
 
 
 with postgres() as p, cluster() as c:

@@ -6,18 +6,11 @@ PostgreSQL passes over all before the position that is asked for, and `follower.
 lacks those that the source has acknowledged since, and is said to have "all that the source committed". Without `--no-compare` the cut-over fails, and the import must be abandoned.
 It shows every time, on 0.4.0 too. CONTROL=1 only restarts the source. To copy again, to stop or to refuse the cut-over holds.
 """
-from _import import Import
+from _import import Import, while_stopped
 from _subscriber import eventually
 from rig import *
 
 ROWS = "SELECT note, count(*) FROM orders GROUP BY note ORDER BY note"
-
-
-def while_stopped(data, *command):
-    control = [*["runuser", "-u", "nobody", "--"] * (os.geteuid() == 0), POSTGRES / "pg_ctl", "-D", data, "-w", "-l", f"{data}.log"]
-    subprocess.run([*control, "-m", "immediate", "stop"], cwd="/", check=True, stdout=subprocess.DEVNULL)
-    subprocess.run(command, check=True)
-    subprocess.run([*control, "restart"], cwd="/", check=True, capture_output=True)
 
 
 with postgres() as p, cluster() as c:

@@ -379,3 +379,28 @@ ALTER TABLE fans ALTER id TYPE int;
 --> ALTER TABLE
 INSERT INTO orders VALUES (1);
 --> ERROR 23503
+
+=== switching_a_partitioned_tables_triggers_spares_a_partitions_own_keys
+-- Fixed (S2): the keys that only the partition had were turned off too.
+\except ordinary: only a superuser may turn foreign keys off
+CREATE TABLE buyers (id int PRIMARY KEY); CREATE TABLE shows (id int PRIMARY KEY);
+  CREATE TABLE orders (id int PRIMARY KEY, buyer int, show int REFERENCES shows) PARTITION BY RANGE (id);
+  CREATE TABLE recent PARTITION OF orders FOR VALUES FROM (0) TO (10); ALTER TABLE recent ADD FOREIGN KEY (buyer) REFERENCES buyers;
+  CREATE TABLE lines (order_id int REFERENCES recent ON DELETE CASCADE); INSERT INTO orders VALUES (1); INSERT INTO lines VALUES (1);
+--> ok
+ALTER TABLE orders DISABLE TRIGGER ALL; DELETE FROM orders;
+--> ALTER TABLE
+--> DELETE 1
+TABLE lines;
+--> order_id:int4
+INSERT INTO orders VALUES (2, 99, NULL);
+--> ERROR 23503
+INSERT INTO orders VALUES (2, NULL, 99);
+--> INSERT 0 1
+ALTER TABLE recent DISABLE TRIGGER ALL; ALTER TABLE orders ENABLE TRIGGER ALL;
+--> ALTER TABLE
+--> ALTER TABLE
+INSERT INTO orders VALUES (3, 99, NULL);
+--> INSERT 0 1
+INSERT INTO orders VALUES (4, NULL, 99);
+--> ERROR 23503

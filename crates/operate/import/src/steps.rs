@@ -209,16 +209,14 @@ impl<'a> Import<'a> {
         Ok(())
     }
 
-    /// A source that has started anew may have lost the end of its log, and have written other transactions in its place.
+    /// A source that has started anew, or has been put back with its memory, may have lost the end of its log, and have written other transactions in its place.
     /// The stream would pass over those. Only up to the `start` of its slot is its log known to be the one that was applied.
     async fn has_source_gone_back(&mut self, state: &mut State, start: Lsn) -> Result<bool> {
         if source::end_of_log(&mut self.source).await? < state.position {
             return Ok(true);
         }
         let started = source::time_of_start(&mut self.source).await?;
-        if state::source_start(&mut self.target).await?.as_ref() == Some(&started) {
-            return Ok(false);
-        }
+        let has_restarted = state::source_start(&mut self.target).await?.as_ref() != Some(&started);
         let (is_unproven, applied) = (start < state.position, state::last_commit(&mut self.target).await?);
         let mut logged = None;
         if is_unproven && applied.is_some() {
@@ -235,7 +233,7 @@ impl<'a> Import<'a> {
                 }
                 return Ok(true);
             }
-        } else if is_unproven {
+        } else if is_unproven && has_restarted {
             eprintln!(
                 "The source has no room to decode its log again, or an earlier release has recorded too little, to tell whether it has lost transactions. The cut-over will compare every table."
             );
@@ -244,7 +242,10 @@ impl<'a> Import<'a> {
             }
             *state = State::reload(&mut self.target).await?;
         }
-        state::save_source_start(&mut self.target, &started).await.map(|()| false)
+        if has_restarted {
+            state::save_source_start(&mut self.target, &started).await?;
+        }
+        Ok(false)
     }
 
     /// Reports what cannot be carried over. Then, unless that is all that was asked for, creates the schema.

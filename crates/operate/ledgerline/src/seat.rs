@@ -43,12 +43,11 @@ fn machine(root: &Path) -> Option<Vec<String>> {
     };
     let cards = root.join("sys/class/net").read_dir().into_iter().flatten().flatten();
     let mut names = Vec::from_iter(cards.filter_map(|card| maker_given_address(&card.path())));
-    if names.is_empty() {
-        // Only root may read the first, unless the unit has changed that. EC2 has the instance's id in the last.
-        let uuids = ["sys/class/dmi/id/product_uuid", "sys/hypervisor/uuid"].map(|it| read(&root.join(it)));
-        let instance = read(&root.join("sys/class/dmi/id/board_asset_tag")).filter(|it| is_instance_id(it));
-        names.extend(uuids.into_iter().flatten().filter(|it| is_drawn_uuid(it)).chain(instance).next());
-    }
+    // A clone may have been given its original's addresses, so every name counts. Only root may read the first of these,
+    // unless the unit has changed that. EC2 has the instance's id in the last.
+    let uuids = ["sys/class/dmi/id/product_uuid", "sys/hypervisor/uuid"].map(|it| read(&root.join(it)));
+    let instance = read(&root.join("sys/class/dmi/id/board_asset_tag")).filter(|it| is_instance_id(it));
+    names.extend(uuids.into_iter().flatten().filter(|it| is_drawn_uuid(it)).chain(instance));
     if names.is_empty() {
         names.push(read(&root.join("proc/sys/kernel/random/boot_id"))?);
     }
@@ -111,6 +110,15 @@ mod tests {
                 .map(|(boot, name)| seat_with(disk.path(), boot, "02:fc:00:00:00:01", (path, name)));
             assert_eq!(seats[0] == seats[1], is_same, "{first} and {second} in {path}");
         }
+    }
+
+    #[test]
+    fn a_clone_with_its_originals_address_has_another_seat() {
+        let (disk, card) = (tempfile::tempdir().unwrap(), "00:1b:21:00:00:01");
+        let [original, clone] =
+            ["ec2f91c7-6b04-4d3a-85e1-7a90c4d2b6f3", "5b1d0e9a-27c3-4f86-b04d-e8a3917c62d5"]
+                .map(|uuid| seat_with(disk.path(), uuid, card, ("sys/class/dmi/id/product_uuid", uuid)));
+        assert_ne!(original, clone);
     }
 
     #[test]

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use catalog::{Catalog, KeyEnd, Object, Oid, Table};
+use catalog::{Catalog, DeclaredKey, KeyEnd, Object, Oid, Table};
 use parser::refuse;
 use protocol::ClusterVersion;
 use types::Result;
@@ -21,13 +21,18 @@ pub(super) struct KeySwitches {
 }
 
 impl Editor<'_> {
+    /// A partition's ends are switched only as far as it has them from `table`.
     pub(super) fn switch_foreign_keys(&mut self, table: &mut Table, are_off: bool) -> Result<()> {
         let members = self.catalog.family(table.oid).into_iter().filter(|_| self.only != Some(table.oid));
         let partitions = Vec::from_iter(members.filter(|it| it.oid != table.oid).cloned());
-        self.switch_ends_of(table, are_off)?;
+        let meant = Vec::from_iter(self.catalog.key_ends(table).map(|it| self.declared_end(table.oid, it.1)));
+        if !meant.is_empty() {
+            self.require_superuser("enable or disable foreign keys")?;
+        }
+        self.switch_ends_of(table, &meant, are_off)?;
         for old in partitions {
             let mut partition = Table::clone(&old);
-            self.switch_ends_of(&mut partition, are_off)?;
+            self.switch_ends_of(&mut partition, &meant, are_off)?;
             if partition != *old {
                 self.catalog.put(partition);
             }
@@ -35,18 +40,27 @@ impl Editor<'_> {
         Ok(())
     }
 
-    fn switch_ends_of(&mut self, table: &mut Table, are_off: bool) -> Result<()> {
-        let has_ends = self.catalog.key_ends(table).next().is_some();
-        if has_ends {
-            self.require_superuser("enable or disable foreign keys")?;
-        }
-        (table.options.ignores_foreign_keys, table.options.later_key_ends) =
-            (are_off && has_ends, Vec::new());
-        if table.options.ignores_foreign_keys {
-            let is_upgraded = self.context.services.database.cluster_version() >= ClusterVersion::V10;
+    /// The end of which this one of `table` is a copy, or else itself.
+    fn declared_end(&self, table: Oid, end: KeyEnd) -> KeyEnd {
+        let table = self.catalog.table(table);
+        let own = table.foreign_keys.iter().find(|key| key.oid == end.key && !end.is_parent);
+        KeyEnd { key: own.map_or(end.key, |key| DeclaredKey::of(&self.catalog, table, key).key.oid), ..end }
+    }
+
+    fn switch_ends_of(&mut self, table: &mut Table, meant: &[KeyEnd], are_off: bool) -> Result<()> {
+        let is_off = |end: &KeyEnd| match meant.contains(&self.declared_end(table.oid, *end)) {
+            true => are_off,
+            false => table.options.ignores_foreign_keys && !table.options.later_key_ends.contains(end),
+        };
+        let (off, mut on): (Vec<_>, Vec<_>) = self.catalog.key_ends(table).map(|it| it.1).partition(is_off);
+        on.retain(|_| !off.is_empty());
+        if !off.is_empty() {
+            let needed = if on.is_empty() { ClusterVersion::V10 } else { ClusterVersion::V11 };
+            let is_upgraded = self.context.services.database.cluster_version() >= needed;
             refuse([(!is_upgraded, "disabling foreign keys before `ledgerline upgrade`")])?;
             self.key_switches.disabled_tables.insert(table.oid);
         }
+        (table.options.ignores_foreign_keys, table.options.later_key_ends) = (!off.is_empty(), on);
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! A lock has one holder, and a free one is granted.
 
-use crate::support::story::{tell, tell_at};
+use crate::support::story::{LEVELS, tell, tell_at};
 use crate::support::{Connection, World};
 use futures_util::future::{Either, join_all, select, select_all};
 use protocol::{NodeId, PartitionOwner, RangeMap, Role, Slot, SlotScope, Topology};
@@ -1329,8 +1329,13 @@ fn a_cursor_that_locks_passes_over_the_rows_that_its_transaction_has_changed_sin
 
 #[test]
 fn a_cursor_locks_each_row_as_it_is_fetched_and_gives_it_as_it_is_then() {
-    for (setting, free) in [("SELECT 1", "4; 8; 9"), (READ_COMMITTED, "8; 9")] {
-        tell(
+    for (setting, level) in
+        ["SELECT 1", READ_COMMITTED].into_iter().flat_map(|it| LEVELS.map(|level| (it, level)))
+    {
+        // As in PostgreSQL, a row that its recheck leaves out stays locked.
+        let free = if (setting, level) == (READ_COMMITTED, LEVELS[0]) { "8; 9" } else { "4; 8; 9" };
+        tell_at(
+            level,
             &format!("{SETUP}; INSERT INTO jobs SELECT generate_series(3, 9), 0, ''; {setting}"),
             &format!(
                 "

@@ -132,8 +132,8 @@ fn a_concurrent_build_misses_no_commit_whose_session_is_gone() {
 
 const GATEWAY: NodeId = NodeId(9000);
 
-/// All connections are to `GATEWAY`. One's entry is on its way during the `change`, and fails. Returns another whose insert is open.
-fn beside_change_of_gateway(change: impl FnOnce(&mut Topology)) -> (World, Connection) {
+/// All connections are to `GATEWAY`.
+fn world_with_gateway() -> World {
     let mut world = World::on(Cluster::start_adjusted(|settings| {
         settings.gateway.least_deadline = Duration::from_secs(1);
         settings.gateway.subscriber.host = Some(GATEWAY);
@@ -142,6 +142,12 @@ fn beside_change_of_gateway(change: impl FnOnce(&mut Topology)) -> (World, Conne
         let spec = topology.nodes.values().next().unwrap().clone();
         topology.nodes.insert(GATEWAY, NodeSpec { role: Role::Gateway, ..spec });
     });
+    world
+}
+
+/// One connection's entry is on its way during the `change`, and fails. Returns another whose insert is open.
+fn beside_change_of_gateway(change: impl FnOnce(&mut Topology)) -> (World, Connection) {
+    let mut world = world_with_gateway();
     let (mut idle, mut committing) = (world.set_up(SHOP), world.connect());
     for writer in [&mut idle, &mut committing] {
         world.ask(writer, "BEGIN; INSERT INTO outbox DEFAULT VALUES");
@@ -174,4 +180,23 @@ fn a_gateway_that_was_absent_commits_only_what_begins_after_its_return() {
     assert_eq!(world.ask(&mut idle, "COMMIT"), "ERROR 40001");
     assert_eq!(world.ask(&mut idle, "INSERT INTO outbox DEFAULT VALUES"), "INSERT 0 1");
     assert_eq!(world.ask(&mut idle, "SELECT count(*) FROM outbox"), "1");
+}
+
+#[test]
+fn a_retry_uses_no_number_from_before_its_gateways_absence() {
+    let reserve = "SELECT setval('outbox_id_seq', nextval('outbox_id_seq') + 9);";
+    for (reservation, is_retried) in [("", true), (reserve, false)] {
+        let mut world = world_with_gateway();
+        let (mut writer, mut other) = (world.set_up(SHOP), world.connect());
+        let query = format!("INSERT INTO outbox DEFAULT VALUES; {reservation} SELECT pg_sleep(3)");
+        let mut writing = Box::pin(writer.ask(&query));
+        world.cluster.block_on(select(&mut writing, Box::pin(other.wait(500))));
+        world.cluster.rearrange(|topology| _ = topology.absent_gateways.insert(GATEWAY));
+        world
+            .cluster
+            .block_on(select(Box::pin(other.database.clone().stay_present()), Box::pin(other.wait(500))));
+        let answer = world.cluster.block_on(writing);
+        assert_eq!(answer != "ERROR 40001", is_retried, "{query}: {answer}");
+        assert_eq!(world.ask(&mut other, "SELECT count(*) FROM outbox WHERE id = 1"), "0", "{query}");
+    }
 }
