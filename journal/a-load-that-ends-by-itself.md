@@ -34,3 +34,18 @@ So all stores fill at one pace, whoever is quick. The price is that a thread tal
 
 Placement makes a table hot once it has stopped growing, and remembers growth for a minute. It also needs a word on every bucket from a store that keeps up, which the lagging trio did not give. That is from reading.
 `generate` knows its sizes, so it now moves the tiers' edge itself while the ranges are empty, and loads the small tables halfway through. Nothing is copied, and the hot stores have time to warm. `restore` still leaves it to placement.
+
+That move was also the likely cause of the tail. In a rehearsal with 179 million orders, one cold machine wrote 36 GB for its 19, and one of its stores took a core and a half for 100 s after the others had ended.
+A range that leaves a store is deleted there, which sets off a wide compaction. Files that come meanwhile land in level 0, and set off the next. So a store now deletes nothing when it drops a range without rows.
+
+## On loopback
+
+Each is one run of a build with little optimization, on fifteen hosts that shared 24 busy cores. Three were hot and nine cold, with two stores each, and ten parts had a thread each.
+
+| run | result |
+|---|---|
+| 9 million orders | All parts ended together after 32 s. Nothing was copied, and no file was attached twice |
+| 4 million. A cold host and two parts, one of them part 0, were killed after 15 s | The cluster opened by itself after 106 s, healthy. Other work starved the builders, and this run still had the small tables first, so they were copied |
+| The sizes of 3 TB, stopped after 45 s | The cluster closed with its 27,000 or so cursors, and the edge moved with nothing to copy |
+
+**What a router pays.** Each thread is a subscriber, and cost about 100 batches a second in that rehearsal. Twice the threads at half the files should leave the routers under their knee, which is reckoned and not measured.

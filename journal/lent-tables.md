@@ -42,3 +42,8 @@ A copy by gathered pages could have done the same, but only from 4 MB on, which 
 ## Loans of one row
 
 A simulated store was still copying after 39 s. It had taken 740 loans of 41 bytes each, since the simulator draws tiny sizes for files, and each loan takes several round trips and an epoch. A loan is now at least as large as a page. Real sizes were never near that.
+
+## The lenders' limit
+
+Over 3 TB, healing took 110 s, and 90 are promised. By the stores' processor time, most of the copying took the 45 s that four lenders need at 96 MiB a second, and a tail of 35 s followed. The samples that would explain the tail are gone.
+The default is now 192 MiB, and a lender halves it while it has clients and is short of time. So the old pace is the floor, and a machine with time to spare sends as fast as its disk reads. That has not run on real machines.

@@ -12,6 +12,7 @@ The counters of that sale say which moves they were: two `moves_for_merging` a s
 | A store is congested only every other moment, since gateways then send it less, and it was given copies in between | Congestion counts for three rounds |
 | When most stores are full, the counts show what gateways let through, and not the demand | The limit for being hot is then twice as high. A range with a quarter of the traffic is far above that |
 | A store at 1.6 times the mean shed megabytes at once, though on 32 machines it was a tenth busy | Each read above the limit earns 512 bytes. That is a read's 30 µs at the 60 s that a GB on disk takes by pages, and was not searched for |
-| Slivers moved back 60 s after a burst, all at once, whatever was going on | While the tier is read, they wait a minute more for each MiB, up to half an hour. So does a modest difference in size |
+| Slivers moved back 60 s after a burst, all at once, whatever was going on | While the tier is read, and for a minute afterwards, they wait a minute more for each MiB, up to half an hour. So does a modest difference in size |
+| A trio that is behind with a load looks empty, and was given ranges on top | While a tier grows by a thirty-second in ten seconds, only a node with few keys or half as much again as the mean counts as uneven |
 
 Moving only off stores that are congested was considered and not built. It would leave a hot event on one trio until that is full.

@@ -46,6 +46,8 @@ pub struct Lender {
     piece_bytes: usize,
     /// A lost machine's ranges go to dozens of stores, which all borrow from the same few. So lending has the same limit as copying.
     throttle: TokenBucket,
+    /// It then lends at half of that.
+    pub yields_to_clients: bool,
     /// The questions for pieces that wait for it: the loan, the table and the offset. Each open loan has one at most.
     wanted: VecDeque<(Asker, (u64, u32, u64))>,
     open: Vec<Open>,
@@ -62,6 +64,7 @@ impl Lender {
                 .max((config.page_rows as u64 * LEAST_ROW_BYTES).min(config.page_bytes as u64)),
             piece_bytes: (2 * config.page_bytes).min(limits::BYTES_PER_TURN),
             throttle: TokenBucket::new(config.copy_bytes_per_second),
+            yields_to_clients: false,
             wanted: VecDeque::new(),
             open: Vec::new(),
             running: 0,
@@ -124,7 +127,7 @@ impl Lender {
         };
         let length = (file.size_bytes() - offset).min(self.piece_bytes as u64);
         self.open[place].until = context.now + LAPSE;
-        self.throttle.spend(length, context.now);
+        self.throttle.spend(length << u8::from(self.yields_to_clients), context.now);
         let is_last =
             table as usize + 1 == self.open[place].tables.len() && offset + length == file.size_bytes();
         // To close a large file that has been deleted takes long, so the other thread does that too.

@@ -171,7 +171,7 @@ impl Default for Config {
             page_bytes: 256 << 10,
             sweep_pages: 1024,
             least_empty_range_rows: 16,
-            copy_bytes_per_second: 96 << 20,
+            copy_bytes_per_second: 192 << 20,
             copy_timeout: timing::STEP_TIMEOUT,
             copy_buffer_bytes: 16 << 20,
             copy_file_bytes: 128 << 20,

@@ -219,6 +219,7 @@ impl<E: Engine> Storage<E> {
             reader.fit_quota(context.last_turn);
         }
         reader.cluster_version = version;
+        reader.lender.yields_to_clients = !self.pace.rest_of_copies(context.now).is_zero();
         let wake = reader.tick(&self.store, context)?;
         self.pressure.tell(version, context);
         if self.pressure.congestion.is_standing() {

@@ -222,7 +222,7 @@ pub struct Reader {
     long_reads: BTreeMap<(NodeId, Epoch), LongReads>,
     /// When each was sent, oldest first. Beyond the most, the oldest is forgotten.
     huge_answers: VecDeque<(Time, Asker)>,
-    lender: Lender,
+    pub lender: Lender,
     /// Says which answers its askers know.
     pub cluster_version: ClusterVersion,
     pub counters: Counters,

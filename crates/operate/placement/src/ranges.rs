@@ -24,7 +24,16 @@ use crate::node::Steps;
 use crate::survey::Survey;
 use draft::Draft;
 use protocol::{HashMap, Key, NodeId, RangeId, Tier, TierEdges, Topology};
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+
+/// Beside readers, a copy that can wait does so for one more cooling time for each such share of the largest range…
+const UNNOTICED_SHARE: f64 = 1.0 / 512.0;
+/// …but for no more than this many, since some clusters are never quiet.
+const MOST_DELAY: f64 = 30.0;
+/// A tier is being loaded if it has grown by this share in so many rounds.
+const LOADED_SHARE: f64 = 1.0 / 32.0;
+const LOADING_ROUNDS: usize = 10;
 
 /// What earlier rounds showed. Losing it only delays a decision.
 #[derive(Default)]
@@ -45,6 +54,10 @@ struct History {
     /// Where the middle half of each busy range's reads fell in the last round.
     hot_spots: HashMap<RangeId, RangeInclusive<Key>>,
     cool_rounds: HashMap<RangeId, u32>,
+    /// For so many more rounds the tier counts as being read, since a sale may only have paused.
+    read_rounds: u32,
+    /// Its nodes' mean size in the last rounds, without padding, oldest first.
+    mean_sizes: VecDeque<f64>,
 }
 
 /// An unbroken run of rounds in which a node has been hot.
@@ -58,6 +71,24 @@ struct HotSpell {
 }
 
 impl History {
+    fn observe(&mut self, draft: &Draft) {
+        let is_read = draft.mean_reads >= draft.config.least_excess_reads as f64;
+        self.read_rounds = if is_read { draft.config.rounds_until_cool } else { self.read_rounds.saturating_sub(1) };
+        self.mean_sizes.drain(..self.mean_sizes.len().saturating_sub(LOADING_ROUNDS));
+        self.mean_sizes.push_back(draft.mean_size_bytes());
+    }
+
+    fn is_being_loaded(&self, draft: &Draft) -> bool {
+        let now = draft.mean_size_bytes();
+        self.mean_sizes.iter().any(|before| now - before > LOADED_SHARE * draft.mean_bulk)
+    }
+
+    /// For how many rounds a reason must have lasted, before so many bytes are copied only to make things neat or even.
+    fn rounds_until_tidied(&self, draft: &Draft, size_bytes: f64) -> u32 {
+        let more = (size_bytes / draft.range_bytes / UNNOTICED_SHARE).min(MOST_DELAY) as u32;
+        draft.config.rounds_until_cool.saturating_mul(if self.read_rounds > 0 { 1 + more } else { 1 })
+    }
+
     /// Reads come in bursts. If a lull made a node fit to be filled, each burst would empty it again.
     fn spares(&self, node: NodeId) -> bool {
         self.spared_rounds.contains_key(&node)
@@ -88,6 +119,7 @@ pub fn plan(
     let tiers = &Tier::BOTH[..1 + usize::from(has_tiers)];
     for (tier, history) in tiers.iter().zip(&mut memory.by_tier) {
         draft.keep_to(Some(*tier));
+        history.observe(&draft);
         if !is_repairing && !is_sorting {
             bulk::even_out(&mut draft, history);
         }

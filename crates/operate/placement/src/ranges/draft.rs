@@ -20,11 +20,6 @@ const FULL_RANGES: f64 = 1024.0;
 /// …but a node's share of it still makes this many, so that it can be balanced and rebuilt by many.
 const FULL_RANGES_OF_A_NODE: f64 = 16.0;
 
-/// Beside readers, a copy that can wait does so for one more cooling time for each such share of the largest range…
-const UNNOTICED_SHARE: f64 = 1.0 / 512.0;
-/// …but for no more than this many, since some clusters are never quiet.
-const MOST_DELAY: f64 = 30.0;
-
 #[derive(Clone)]
 pub struct Piece {
     pub keys: KeyRange,
@@ -75,7 +70,7 @@ pub fn buckets(keys: &KeyRange) -> std::ops::Range<usize> {
 }
 
 /// How many buckets end within these keys.
-fn bucket_ends(keys: &KeyRange) -> usize {
+pub fn bucket_ends(keys: &KeyRange) -> usize {
     usize::from(keys.end.bucket() - keys.start.bucket()) + usize::from(keys.end == Key::end())
 }
 
@@ -174,19 +169,16 @@ impl<'a> Draft<'a> {
         self.replicas.iter().filter(move |(_, it)| is_own(it)).map(|(node, _)| *node)
     }
 
+    pub fn mean_size_bytes(&self) -> f64 {
+        let size_bytes: f64 = self.own_pieces().map(|index| self.pieces[index].size_bytes).sum();
+        size_bytes * REPLICAS as f64 / self.staying().count().max(1) as f64
+    }
+
     /// Whether most nodes are congested, late or behind.
     pub fn is_overloaded(&self) -> bool {
         let is_strained =
             |node: &NodeId| self.survey.is_congested(*node) || self.survey.load(*node).is_none();
         2 * self.staying().filter(is_strained).count() > self.staying().count()
-    }
-
-    /// For how many rounds a reason must have lasted, before so many bytes are copied only to make things neat or even.
-    pub fn rounds_until_tidied(&self, size_bytes: f64) -> u32 {
-        let is_read = self.mean_reads >= self.config.least_excess_reads as f64;
-        let more =
-            if is_read { (size_bytes / self.range_bytes / UNNOTICED_SHARE).min(MOST_DELAY) } else { 0.0 };
-        self.config.rounds_until_cool.saturating_mul(1 + more as u32)
     }
 
     /// Where most of a piece's replicas will be.

@@ -32,7 +32,7 @@ pub fn tidy(draft: &mut Draft, history: &mut History) {
         let piece = &draft.pieces[index];
         let cool_rounds = history.cool_rounds.get(&piece.spec.id).copied().unwrap_or(0);
         let has_cooled = cool_rounds >= draft.config.rounds_until_cool;
-        let may_move = cool_rounds >= draft.rounds_until_tidied(piece.size_bytes);
+        let may_move = cool_rounds >= history.rounds_until_tidied(draft, piece.size_bytes);
         let is_sliver = draft.bulk(index) <= draft.mean_bulk * SLIVER_BULK;
         match anchor {
             _ if has_cooled && piece.spec.replicas.len() > REPLICAS => narrow(draft, index),

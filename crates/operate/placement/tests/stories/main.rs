@@ -123,6 +123,17 @@ fn a_load_moves_little_although_compaction_falls_behind_here_and_there() {
 }
 
 #[test]
+fn a_trio_that_is_behind_with_a_load_is_given_no_ranges() {
+    let mut fleet = Fleet::new(27, 4, 1);
+    fleet.bloat.extend(machines_of_trio(4).map(|machine| (machine, 0.3)));
+    for _ in 0..100 {
+        fleet.data_bytes += 0.7 * GB;
+        fleet.run(1);
+    }
+    assert_eq!(fleet.copied_bytes, 0.0, "{:?}", fleet.steps());
+}
+
+#[test]
 fn a_sale_on_a_large_history_moves_only_its_hot_keys() {
     let mut fleet = Fleet::new(27, 4, 1);
     for _ in 0..20 {

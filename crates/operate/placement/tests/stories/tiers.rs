@@ -93,7 +93,7 @@ fn what_a_burst_has_moved_stays_while_a_sale_goes_on() {
         let mut pieces = Vec::from(topology.ranges.clone());
         let (place, elsewhere) = (2 * 100, pieces[0].1.replicas.clone());
         let (keys, mut sliver) = pieces[place].clone();
-        let at = Key::new(100, id(SEATS), &[240]);
+        let at = Key::new(100, id(SEATS), &[200]);
         (pieces[place].0.end, sliver.id, sliver.replicas) = (at.clone(), RangeId(1 << 20), elsewhere);
         pieces.insert(place + 1, (KeyRange { start: at, end: keys.end }, sliver));
         topology.ranges = pieces.try_into().unwrap();
@@ -104,6 +104,8 @@ fn what_a_burst_has_moved_stays_while_a_sale_goes_on() {
     assert_eq!(fleet.copied_bytes, copied, "{:?}", fleet.steps());
     fleet.reads_per_second = 0.0;
     fleet.run(30);
+    assert_eq!(fleet.copied_bytes, copied, "the sale may only have paused");
+    fleet.run(60);
     assert!(fleet.copied_bytes > copied, "it moves back once the sale has ended");
 }
 
