@@ -69,10 +69,11 @@ impl Choice {
         self.followed.hot_parts.contains(&part)
     }
 
-    pub fn count_usage(&mut self, part: PartId, usage: Usage) {
-        self.hot_parts.count_usage(part, usage);
-        if !self.is_hot(part) {
-            self.tables.count_usage(part.table, usage);
+    pub fn count_usage(&mut self, table: TableId, bucket: Option<u8>, usage: Usage) {
+        let part = bucket.map(|bucket| PartId { table, bucket });
+        part.into_iter().for_each(|part| self.hot_parts.count_usage(part, usage));
+        if !part.is_some_and(|part| self.is_hot(part)) {
+            self.tables.count_usage(table, usage);
         }
     }
 
@@ -140,20 +141,18 @@ mod tests {
     #[test]
     fn among_many_gateways_a_huge_table_gives_its_hot_part_at_once_and_is_never_tried_whole() {
         let (mut choice, config, mut now) = (Choice::default(), Config::default(), Time::ZERO);
-        let part = |bucket| PartId { table: TableId(100), bucket };
+        let table = TableId(100);
         for review in 0..100 {
             now = now + config.review_interval;
-            for bucket in every_bucket() {
-                choice.count_usage(part(bucket), Usage { misses: 8, ..Usage::default() });
-            }
+            choice.count_usage(table, None, Usage { misses: 2_300, ..Usage::default() });
             let hot = match review {
-                0 => Usage { misses: 700, repeats: 400, ..Usage::default() },
+                0 => Usage { misses: 400, repeats: 400, ..Usage::default() },
                 _ => Usage { hits: 700, ..Usage::default() },
             };
-            choice.count_usage(part(7), hot);
+            choice.count_usage(table, Some(7), hot);
             choice.review(&Sizes::default(), (Standing { gateways: 11, rank: 1 }, |_| 0), &config, now);
             assert!(choice.followed.tables.is_empty(), "the table is tried at review {review}");
-            assert_eq!(choice.followed.hot_parts, [part(7)].into());
+            assert_eq!(choice.followed.hot_parts, [PartId { table, bucket: 7 }].into());
         }
     }
 }

@@ -30,7 +30,8 @@ const FILL_TIMEOUT: Duration = timing::FAILURE_TIMEOUT;
 const MOST_RECENT_BYTES: u64 = 8 << 20;
 /// Readers of a bucket wait while so many changes are applied to it.
 const CHANGES_AT_ONCE: usize = 16;
-/// A busy stream takes strides of a millisecond for each so many gateways. That holds a shard to 10,000 batches a second for all caches.
+/// Where nobody writes, a busy stream takes strides of a millisecond for each so many gateways. That holds those to 10,000
+/// batches a second from a shard. Writers may be holding locks, and the sequencer already cuts less often the more they are.
 const GATEWAYS_PER_STRIDE: u64 = 10;
 /// A stream is busy if it brings this many changes between two reviews. Then the next cut is never far off.
 const BUSY_CHANGES: u64 = 200;
@@ -46,6 +47,8 @@ pub struct Feeder {
     choice: Choice,
     next_review: Time,
     changes_at_review: u64,
+    /// Until then the gateway counts as one that writes.
+    writes_until: Time,
     /// By the id of their requests, and so oldest first.
     fills: BTreeMap<u64, Fill>,
     last_fill: u64,
@@ -111,6 +114,7 @@ impl Feeder {
             choice: Choice::default(),
             next_review: Time::ZERO,
             changes_at_review: 0,
+            writes_until: Time::ZERO,
             fills: BTreeMap::new(),
             last_fill: 0,
             selector: ReplicaSelector::default(),
@@ -207,8 +211,10 @@ impl Feeder {
             self.subscribe(newest);
         }
         let earlier_changes = std::mem::replace(&mut self.changes_at_review, self.changes_applied);
+        let may_stride =
+            self.changes_applied - earlier_changes >= BUSY_CHANGES && context.now >= self.writes_until;
         let stride = match standing.gateways / GATEWAYS_PER_STRIDE {
-            millis @ 2.. if self.changes_applied - earlier_changes >= BUSY_CHANGES => Stride(millis as u32),
+            millis @ 2.. if may_stride => Stride(millis as u32),
             _ => Stride::EVERY_CUT,
         };
         self.subscription.into_iter().for_each(|id| self.subscriber.set_stride(id, stride));
@@ -363,13 +369,22 @@ impl Node for Feeder {
             demand.feeder.get_or_insert_with(|| context.waker.clone());
             (std::mem::take(&mut demand.usage), std::mem::take(&mut demand.misses), demand.newest)
         };
-        usage.into_iter().for_each(|(part, usage)| self.choice.count_usage(part, usage));
+        for ((table, bucket), usage) in usage {
+            self.choice.count_usage(table, bucket, usage);
+            if usage.writes > 0 {
+                self.writes_until = now + timing::LINGER;
+            }
+        }
         if now >= self.next_review {
             self.next_review = now + self.cache.config().review_interval;
             self.review(newest, context);
         }
         misses.into_iter().for_each(|miss| self.start_fills(miss, context));
-        let next_review = if self.choice.is_idle() { Time::NEVER } else { self.next_review };
+        let next_review = {
+            let mut demand = self.cache.demand();
+            demand.is_awaited = !self.choice.is_idle() || !demand.usage.is_empty();
+            if demand.is_awaited { self.next_review } else { Time::NEVER }
+        };
         Ok(next_review.min(self.subscriber.tick(context)))
     }
 

@@ -80,11 +80,9 @@ impl HotParts {
     }
 
     pub fn count_usage(&mut self, id: PartId, usage: Usage) {
-        if usage.wanted() > 0 {
-            let part = self.parts.entry(id).or_default();
-            part.usage.add(usage);
-            part.credit_bytes += usage.repeats as i64 * BYTES_PER_MISS;
-        }
+        let part = self.parts.entry(id).or_default();
+        part.usage.add(usage);
+        part.credit_bytes += usage.repeats as i64 * BYTES_PER_MISS;
     }
 
     pub fn count_changes(&mut self, id: PartId, count: u64) {

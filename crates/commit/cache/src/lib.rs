@@ -108,13 +108,18 @@ impl PartId {
 /// What readers have to tell the feeder.
 #[derive(Default)]
 struct Demand {
-    usage: HashMap<PartId, Usage>,
+    usage: Tally,
     /// Places in followed parts at which rows were wanted and not there.
     misses: Vec<Miss>,
     /// The newest snapshot that has been read at, from which a subscription can begin.
     newest: Epoch,
     feeder: Option<Waker>,
+    /// The feeder will come by itself, for its next review.
+    is_awaited: bool,
 }
+
+/// Only the lookups that are [wanted](Usage::wanted) have a bucket, since most of the others are in a different one each.
+type Tally = HashMap<(TableId, Option<u8>), Usage>;
 
 /// How a part or a table has been used.
 #[derive(Clone, Copy, Default)]

@@ -1,10 +1,10 @@
 //! One thread's way into the cache. It counts what the thread asks for, and tells the feeder now and then.
 
 use crate::part::{Lack, Part};
-use crate::{Cache, MOST_MISSES, Miss, PartId, Usage};
+use crate::{Cache, MOST_MISSES, Miss, PartId, Tally, table_of};
 use bytes::{Bytes, BytesMut};
 use protocol::message::read::{Answer, Lookup};
-use protocol::{Epoch, HashMap, Key, KeyRange, Time};
+use protocol::{Epoch, Key, KeyRange, Time};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -64,7 +64,7 @@ impl Copier {
 pub struct Reader {
     cache: Cache,
     copier: Copier,
-    usage: HashMap<PartId, Usage>,
+    usage: Tally,
     misses: Vec<Miss>,
     newest: Epoch,
     reported_at: Time,
@@ -116,7 +116,6 @@ impl Reader {
     ) -> Found<T> {
         let Some(id) = PartId::of(key) else { return Found::Nothing };
         self.newest = self.newest.max(snapshot);
-        let usage = self.usage.entry(id).or_default();
         let is_behind = self.cache.position() < snapshot;
         let place = match self
             .cache
@@ -126,7 +125,7 @@ impl Reader {
         {
             Some(Ok(_)) if is_behind => return Found::Behind,
             Some(Ok(answer)) => {
-                usage.hits += 1;
+                self.usage.entry((id.table, Some(id.bucket))).or_default().hits += 1;
                 self.hits += 1;
                 return Found::Answer(answer);
             }
@@ -135,6 +134,7 @@ impl Reader {
             None => None,
         };
         let is_repeat = self.cache.0.repeats.note(key);
+        let usage = self.usage.entry((id.table, is_repeat.then_some(id.bucket))).or_default();
         usage.misses += 1;
         usage.repeats += u64::from(is_repeat);
         if let Some(place) = place.filter(|_| self.misses.len() < MOST_MISSES) {
@@ -163,7 +163,7 @@ impl Reader {
 
     /// Notes a key that a commit writes. From those, the feeder guesses what a table's stream would cost.
     pub fn count_write(&mut self, key: &Key) {
-        PartId::of(key).into_iter().for_each(|part| self.usage.entry(part).or_default().writes += 1);
+        table_of(key).into_iter().for_each(|table| self.usage.entry((table, None)).or_default().writes += 1);
     }
 
     /// To be called in each of the thread's turns.
@@ -174,11 +174,12 @@ impl Reader {
         }
         self.reported_at = now;
         let mut demand = self.cache.demand();
-        self.usage.drain().for_each(|(part, usage)| demand.usage.entry(part).or_default().add(usage));
+        self.usage.drain().for_each(|(place, usage)| demand.usage.entry(place).or_default().add(usage));
         let room = MOST_MISSES - demand.misses.len();
         demand.misses.extend(self.misses.drain(..).take(room));
         demand.newest = demand.newest.max(self.newest);
-        let feeder = demand.feeder.take();
+        let is_urgent = !demand.is_awaited || !demand.misses.is_empty();
+        let feeder = demand.feeder.take_if(|_| is_urgent);
         drop(demand);
         feeder.into_iter().for_each(Waker::wake);
     }

@@ -230,7 +230,7 @@ impl Parts {
         let Parts { single_reads, snapshot_patience, stream, holds, cached, reads, .. } = self;
         let due =
             single_reads.advance((stream, snapshot_patience, holds), (cached, reads), config, context.now);
-        let Some(next) = cached.as_mut().map(|cached| cached.tick(config, context)) else { return due };
+        let Some(next) = cached.as_mut().map(|cached| cached.tick(context)) else { return due };
         next.min(single_reads.advance(
             (stream, snapshot_patience, holds),
             (cached, reads),
@@ -568,7 +568,11 @@ impl Database {
     pub(crate) async fn await_cache(&self, epoch: Epoch) {
         let is_due = |cached: &Cached| !cached.reader.has_reached(epoch) && cached.is_worth_waiting_for();
         if self.parts().cached.as_ref().is_some_and(is_due) {
-            self.request(|parts, sender| parts.cached.as_mut().expect("seen above").wait(epoch, sender)).await
+            let patience = self.config().hedge_after;
+            self.request(|parts, sender| {
+                parts.cached.as_mut().expect("seen above").wait(epoch, patience, sender)
+            })
+            .await
         }
     }
 

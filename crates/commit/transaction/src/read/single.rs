@@ -227,6 +227,8 @@ impl SingleReads {
         }
         let (patience, mut next) =
             (patience.for_snapshot(config).max(self.cycle.length(now) / 2), Time::NEVER);
+        // Among many gateways the cache's stream comes in strides, and an answer from storage takes as long.
+        let cache_patience = config.hedge_after + 2 * self.cycle.length(now);
         self.cohorts.retain_mut(|cohort| {
             let due = *cohort.due.get_or_insert_with(|| self.cycle.next(now));
             match &mut cohort.awaited {
@@ -251,12 +253,12 @@ impl SingleReads {
                             waited,
                             _in_use,
                         });
-                        cohort.look_up(cached, reads, config, now);
+                        cohort.look_up((cached, cache_patience), reads, config, now);
                     }
                 },
                 Awaited::Cache(receiver) => {
                     if receiver.now_or_never().is_some() {
-                        cohort.look_up(cached, reads, config, now);
+                        cohort.look_up((cached, cache_patience), reads, config, now);
                     }
                 }
             }
@@ -272,7 +274,13 @@ impl SingleReads {
 
 impl Cohort {
     /// Asks the cache, and then storage. Those that the cache will soon be able to answer wait for it, once.
-    fn look_up(&mut self, cached: &mut Option<Cached>, reads: &mut Reads, config: &Config, now: Time) {
+    fn look_up(
+        &mut self,
+        (cached, patience): (&mut Option<Cached>, Duration),
+        reads: &mut Reads,
+        config: &Config,
+        now: Time,
+    ) {
         let Snapshot { epoch, schema_version, came, waited, .. } = *self.snapshot.get().expect("it has come");
         let timeout = config.read_timeout.saturating_sub(waited + (now - came));
         let may_wait = matches!(self.awaited, Awaited::Snapshot(_))
@@ -301,7 +309,7 @@ impl Cohort {
         }
         if let Some(cached) = cached.as_mut().filter(|_| !behind.is_empty()) {
             let (sender, receiver) = oneshot::channel();
-            cached.wait(epoch, sender);
+            cached.wait(epoch, patience, sender);
             (self.members, self.awaited) = (behind, Awaited::Cache(receiver));
         }
     }
