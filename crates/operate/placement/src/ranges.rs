@@ -73,7 +73,8 @@ struct HotSpell {
 impl History {
     fn observe(&mut self, draft: &Draft) {
         let is_read = draft.mean_reads >= draft.config.least_excess_reads as f64;
-        self.read_rounds = if is_read { draft.config.rounds_until_cool } else { self.read_rounds.saturating_sub(1) };
+        self.read_rounds =
+            if is_read { draft.config.rounds_until_cool } else { self.read_rounds.saturating_sub(1) };
         self.mean_sizes.drain(..self.mean_sizes.len().saturating_sub(LOADING_ROUNDS));
         self.mean_sizes.push_back(draft.mean_size_bytes());
     }

@@ -70,7 +70,9 @@ pub fn even_out(draft: &mut Draft, history: &mut History) {
     uneven.retain(|node| deviation(node) > margin);
     // One that has its share of the keys is then only behind with the load, and copies would keep it so.
     if history.is_being_loaded(draft) {
-        let width = |index: &usize| buckets(&draft.pieces[*index].keys).len() + bucket_ends(&draft.pieces[*index].keys);
+        let width = |index: &usize| {
+            buckets(&draft.pieces[*index].keys).len() + bucket_ends(&draft.pieces[*index].keys)
+        };
         let keys_of = |node: &NodeId| draft.replicas[node].pieces.iter().map(width).sum::<usize>();
         let all_keys: usize = draft.fit.iter().map(keys_of).sum();
         uneven.retain(|node| {
