@@ -412,6 +412,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A partition's default outlasts its parent's `DROP DEFAULT`](a-partitions-default-outlasts-its-drop.md)
 - [A partition's old rows got a later default](a-partitions-old-rows-got-a-later-default.md)
 - [A partition's own identity was ignored](a-partitions-own-identity-was-ignored.md)
+- [A partition's own keys were switched with its table](a-partitions-own-keys-were-switched-with-its-table.md)
 - [A partition's own trigger was not replaced](a-partitions-own-trigger-was-not-replaced.md)
 - [A partition's owner was not asked](a-partitions-owner-was-not-asked.md)
 - [A partition's rows had their root's later columns](a-partitions-rows-had-their-roots-later-columns.md)
