@@ -587,11 +587,21 @@ impl<E: Engine> Copier<E> {
     fn next_want<'a>(&self, store: &'a Store<E>, context: &mut Context) -> Option<(&'a Replica, Want)> {
         let asked = self.requests.iter().flat_map(|request| request.want.keys());
         let busy: KeySet = asked.chain(self.borrowings.iter().map(|it| &it.keys)).cloned().collect();
-        let is_wanted = |replica: &&Replica| !store.is_whole(replica) && !busy.overlaps(&replica.keys);
+        // Attachments leave many holes in a range that is being copied, and may make them faster than one request fills them.
+        let free_hole = |replica: &Replica| {
+            let after = |hole: &KeyRange| KeyRange { start: hole.end.clone(), end: replica.keys.end.clone() };
+            let first_hole = |keys: KeyRange| store.held().first_gap(&keys).filter(|_| !keys.is_empty());
+            std::iter::successors(first_hole(replica.keys.clone()), |hole| first_hole(after(hole)))
+                .take(MOST_REQUESTS)
+                .find(|hole| !busy.overlaps(hole))
+        };
+        let is_wanted = |replica: &&Replica| {
+            !store.is_whole(replica) && (!busy.overlaps(&replica.keys) || free_hole(replica).is_some())
+        };
         let mut wanted = store.replicas().iter().filter(is_wanted);
         let replica =
             if context.random.random() { wanted.next() } else { wanted.choose(&mut context.random) }?;
-        let Some(missing) = store.held().first_gap(&replica.keys) else {
+        let Some(missing) = free_hole(replica) else {
             return Some((replica, Want::Digest { keys: replica.keys.clone(), since: replica.since }));
         };
         // A gap is asked about as a whole, so that a peer reads its log once for all the ranges that it shares with us.
