@@ -70,7 +70,7 @@ pub fn buckets(keys: &KeyRange) -> std::ops::Range<usize> {
 }
 
 /// How many buckets end within these keys.
-fn bucket_ends(keys: &KeyRange) -> usize {
+pub fn bucket_ends(keys: &KeyRange) -> usize {
     usize::from(keys.end.bucket() - keys.start.bucket()) + usize::from(keys.end == Key::end())
 }
 
@@ -138,7 +138,7 @@ impl<'a> Draft<'a> {
         };
         for tier in Tier::BOTH {
             draft.tier = Some(tier);
-            let shares = draft.staying() as f64 / REPLICAS as f64;
+            let shares = draft.staying().count() as f64 / REPLICAS as f64;
             let size_bytes: f64 = draft.own_pieces().map(|index| draft.pieces[index].size_bytes).sum();
             let least_bytes = config.least_node_bytes as f64 * shares;
             draft.bucket_bytes[tier as usize] = (least_bytes - size_bytes).max(0.0) / BUCKETS as f64;
@@ -156,17 +156,29 @@ impl<'a> Draft<'a> {
         let fit = self.replicas.iter().filter(|(_, it)| it.is_fit && tier.is_none_or(|tier| tier == it.tier));
         self.fit = fit.map(|(node, _)| *node).collect();
         self.fit.sort();
-        let staying = self.staying().max(1) as f64;
+        let staying = self.staying().count().max(1) as f64;
         let bulk = |index| self.bulk(index) * self.pieces[index].future().count() as f64 / staying;
         self.mean_bulk = self.own_pieces().map(bulk).sum();
-        self.mean_reads = self.own_pieces().map(|index| self.pieces[index].reads).sum::<f64>() / staying;
+        // The reads of a node that is late or behind are not known. To count them as none would make the others look hot.
+        let heard = self.staying().filter(|node| self.survey.load(*node).is_some()).count().max(1);
+        self.mean_reads = self.own_pieces().map(|index| self.pieces[index].reads).sum::<f64>() / heard as f64;
     }
 
-    fn staying(&self) -> usize {
-        self.replicas
-            .values()
-            .filter(|it| !it.is_leaving && self.tier.is_none_or(|tier| tier == it.tier))
-            .count()
+    fn staying(&self) -> impl Iterator<Item = NodeId> {
+        let is_own = |it: &Replica| !it.is_leaving && self.tier.is_none_or(|tier| tier == it.tier);
+        self.replicas.iter().filter(move |(_, it)| is_own(it)).map(|(node, _)| *node)
+    }
+
+    pub fn mean_size_bytes(&self) -> f64 {
+        let size_bytes: f64 = self.own_pieces().map(|index| self.pieces[index].size_bytes).sum();
+        size_bytes * REPLICAS as f64 / self.staying().count().max(1) as f64
+    }
+
+    /// Whether most nodes are congested, late or behind.
+    pub fn is_overloaded(&self) -> bool {
+        let is_strained =
+            |node: &NodeId| self.survey.is_congested(*node) || self.survey.load(*node).is_none();
+        2 * self.staying().filter(is_strained).count() > self.staying().count()
     }
 
     /// Where most of a piece's replicas will be.

@@ -123,6 +123,17 @@ fn a_load_moves_little_although_compaction_falls_behind_here_and_there() {
 }
 
 #[test]
+fn a_trio_that_is_behind_with_a_load_is_given_no_ranges() {
+    let mut fleet = Fleet::new(27, 4, 1);
+    fleet.bloat.extend(machines_of_trio(4).map(|machine| (machine, 0.3)));
+    for _ in 0..100 {
+        fleet.data_bytes += 0.7 * GB;
+        fleet.run(1);
+    }
+    assert_eq!(fleet.copied_bytes, 0.0, "{:?}", fleet.steps());
+}
+
+#[test]
 fn a_sale_on_a_large_history_moves_only_its_hot_keys() {
     let mut fleet = Fleet::new(27, 4, 1);
     for _ in 0..20 {
@@ -151,6 +162,15 @@ fn congested_stores_are_given_repairs_and_no_other_copies() {
     fleet.is_congested = false;
     fleet.run(20);
     assert!(fleet.steps().iter().any(|(step, _)| step.contains("moves_for_load")), "{:?}", fleet.steps());
+}
+
+#[test]
+fn a_sale_moves_nothing_because_many_stores_answer_late() {
+    let mut fleet = selling(48, 3, 2.0 * GB);
+    fleet.run(5);
+    fleet.stalled = (0..7).flat_map(machines_of_trio).collect();
+    fleet.run(40);
+    assert_eq!(fleet.topology().version, 0, "{:?}", fleet.steps());
 }
 
 #[test]
