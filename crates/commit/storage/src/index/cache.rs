@@ -116,7 +116,8 @@ impl<S: Snapshot + Send + Sync + 'static> Index<S> {
         context: &Context,
     ) -> Result<()> {
         self.cache.is_short_of_time = pace.is_short_of_time;
-        self.cache_bytes = self.own_cache_bytes + engine.spare_bytes();
+        // A large epoch needs that memory for itself.
+        self.cache_bytes = self.own_cache_bytes + engine.spare_bytes().saturating_sub(self.unflushed_bytes());
         for (base_number, receiver) in std::mem::take(&mut self.cache.fills) {
             match receiver.try_recv() {
                 // After a flush, the tree may have let go of writes that those rows lack.
@@ -249,7 +250,7 @@ impl<S> Index<S> {
     /// Whether the rows of bulk loads are to be kept. A small table is then ready for use, whereas a large one
     /// would push out what is hot.
     pub fn has_room_for_loads(&self) -> bool {
-        self.tree.memory_bytes() < self.cache_bytes / 16
+        self.tree.memory_bytes() < self.own_cache_bytes / 16
     }
 
     /// Whether the tree can keep no more rows, since it could evict none of them until a large epoch has been flushed.
