@@ -5,7 +5,7 @@
 use crate::hot_parts::{HotParts, Standing};
 use crate::policy::{BYTES_PER_MISS, Policy};
 use crate::{Config, Miss, PartId, Usage, every_bucket};
-use protocol::{TableId, Time};
+use protocol::{KeyRange, TableId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Default, PartialEq)]
@@ -23,6 +23,15 @@ impl Followed {
     pub fn in_bucket(&self, bucket: u8) -> BTreeSet<TableId> {
         let hot = self.hot_parts.iter().filter(|part| part.bucket == bucket).map(|part| part.table);
         self.tables.iter().copied().chain(hot).collect()
+    }
+
+    /// The keys of all parts, and those that say when a part has been emptied or replaced by a file.
+    pub fn ranges(&self) -> Vec<KeyRange> {
+        let of_bucket = |bucket| {
+            let tables = self.in_bucket(bucket).into_iter().chain([TableId::EMPTIED]);
+            tables.map(move |table| PartId { table, bucket }.keys())
+        };
+        self.buckets().flat_map(of_bucket).collect()
     }
 
     /// Those that have any part.
@@ -137,6 +146,16 @@ impl Choice {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use protocol::Key;
+
+    #[test]
+    fn the_stream_of_a_hot_part_has_its_rows_and_their_emptying_and_no_other_bucket() {
+        let table = TableId(100);
+        let followed = Followed { hot_parts: [PartId { table, bucket: 7 }].into(), ..Followed::default() };
+        let is_streamed = |key: Key| followed.ranges().iter().any(|range| range.contains(&key));
+        let keys = |bucket| [Key::new(bucket, table, b"row"), Key::to_empty(bucket, table)];
+        assert_eq!([7, 8].map(|bucket| keys(bucket).map(is_streamed)), [[true; 2], [false; 2]]);
+    }
 
     #[test]
     fn among_many_gateways_a_huge_table_gives_its_hot_part_at_once_and_is_never_tried_whole() {

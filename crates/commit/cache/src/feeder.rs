@@ -14,7 +14,7 @@ use protocol::message::read::{Answer, Lookup, Page, Read, ReadReply, Scan};
 use protocol::message::stream::Stride;
 use protocol::{
     Attachment, Change, Changes, Context, Epoch, Fatal, Key, KeyRange, Message, Node, NodeId, Operation,
-    Report, Role, TableId, Time, Topology, timing,
+    Report, Role, Time, Topology, timing,
 };
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -226,7 +226,7 @@ impl Feeder {
         self.followed = self.choice.followed.clone();
         self.subscription.take().into_iter().for_each(|id| self.subscriber.unsubscribe(id));
         self.fills.retain(|_, fill| self.followed.contains(fill.part));
-        let (mut ranges, mut keeps_any) = (Vec::new(), false);
+        let mut keeps_any = false;
         for bucket in every_bucket() {
             let tables = self.followed.in_bucket(bucket);
             let mut parts = self.cache.bucket_mut(bucket);
@@ -237,15 +237,12 @@ impl Feeder {
             drop(parts);
             self.contents.size_bytes -= dropped.iter().map(|(_, part)| part.size_bytes).sum::<usize>();
             drop(dropped);
-            ranges.extend(tables.iter().map(|&table| PartId { table, bucket }.keys()));
-            if !tables.is_empty() {
-                ranges.push(PartId { table: TableId::EMPTIED, bucket }.keys());
-            }
         }
         if !keeps_any {
             self.contents.to_trim.clear();
             self.cache.advance(newest);
         }
+        let ranges = self.followed.ranges();
         if !ranges.is_empty() {
             self.subscription =
                 Some(self.subscriber.subscribe_to_outlines(ranges, Some(self.cache.position())));
