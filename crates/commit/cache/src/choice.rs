@@ -19,6 +19,10 @@ impl Followed {
         self.tables.contains(&part.table) || self.hot_parts.contains(&part)
     }
 
+    pub fn has_hot_part(&self, bucket: u8) -> bool {
+        self.hot_parts.iter().any(|part| part.bucket == bucket)
+    }
+
     /// The tables that have a part in `bucket`.
     pub fn in_bucket(&self, bucket: u8) -> BTreeSet<TableId> {
         let hot = self.hot_parts.iter().filter(|part| part.bucket == bucket).map(|part| part.table);
@@ -36,8 +40,7 @@ impl Followed {
 
     /// Those that have any part.
     pub fn buckets(&self) -> impl Iterator<Item = u8> {
-        every_bucket()
-            .filter(|bucket| !self.tables.is_empty() || self.hot_parts.iter().any(|it| it.bucket == *bucket))
+        every_bucket().filter(|bucket| !self.tables.is_empty() || self.has_hot_part(*bucket))
     }
 }
 

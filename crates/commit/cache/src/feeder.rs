@@ -20,6 +20,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use subscriber::{Event, Subscriber, SubscriptionId};
 
@@ -229,6 +230,7 @@ impl Feeder {
         let mut keeps_any = false;
         for bucket in every_bucket() {
             let tables = self.followed.in_bucket(bucket);
+            self.cache.has_hot_part(bucket).store(self.followed.has_hot_part(bucket), Ordering::Relaxed);
             let mut parts = self.cache.bucket_mut(bucket);
             let dropped: Vec<_> = parts.extract_if(|table, _| !tables.contains(table)).collect();
             keeps_any |= !parts.is_empty();

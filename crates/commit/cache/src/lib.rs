@@ -27,7 +27,7 @@ use part::Part;
 use protocol::{BUCKETS, Epoch, HashMap, Key, KeyRange, TableId, limits, timing};
 use repeats::Repeats;
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::task::Waker;
 use std::time::Duration;
@@ -80,6 +80,8 @@ struct Shared {
     position: AtomicU64,
     /// The parts that are followed.
     buckets: Vec<RwLock<Bucket>>,
+    /// For each bucket, whether any of those is a hot part.
+    has_hot_part: Vec<AtomicBool>,
     repeats: Repeats,
     demand: Mutex<Demand>,
     /// Threads that wait for the position to reach an epoch. Each is listed at most once for each epoch.
@@ -118,7 +120,7 @@ struct Demand {
     is_awaited: bool,
 }
 
-/// Only the lookups that are [wanted](Usage::wanted) have a bucket, since most of the others are in a different one each.
+/// Only repeated misses and the hits of hot parts have a bucket, since most other lookups are in a different one each.
 type Tally = HashMap<(TableId, Option<u8>), Usage>;
 
 /// How a part or a table has been used.
@@ -170,7 +172,8 @@ impl Cache {
     pub fn new(config: Config) -> Cache {
         let (position, repeats, demand, waiters) = Default::default();
         let buckets = (0..BUCKETS).map(|_| RwLock::default()).collect();
-        Cache(Arc::new(Shared { config, position, buckets, repeats, demand, waiters }))
+        let has_hot_part = (0..BUCKETS).map(|_| AtomicBool::default()).collect();
+        Cache(Arc::new(Shared { config, position, buckets, has_hot_part, repeats, demand, waiters }))
     }
 
     fn config(&self) -> &Config {
@@ -186,6 +189,10 @@ impl Cache {
         self.0.position.fetch_max(to.0, Ordering::Release);
         let due: Vec<_> = self.waiters().extract_if(.., |(epoch, _)| *epoch <= to).collect();
         due.into_iter().for_each(|(_, waker)| waker.wake());
+    }
+
+    fn has_hot_part(&self, bucket: u8) -> &AtomicBool {
+        &self.0.has_hot_part[usize::from(bucket)]
     }
 
     fn bucket(&self, bucket: u8) -> RwLockReadGuard<'_, Bucket> {

@@ -5,6 +5,7 @@ use crate::{Cache, MOST_MISSES, Miss, PartId, Tally, table_of};
 use bytes::{Bytes, BytesMut};
 use protocol::message::read::{Answer, Lookup};
 use protocol::{Epoch, Key, KeyRange, Time};
+use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -125,7 +126,8 @@ impl Reader {
         {
             Some(Ok(_)) if is_behind => return Found::Behind,
             Some(Ok(answer)) => {
-                self.usage.entry((id.table, Some(id.bucket))).or_default().hits += 1;
+                let is_hot = self.cache.has_hot_part(id.bucket).load(Ordering::Relaxed);
+                self.usage.entry((id.table, is_hot.then_some(id.bucket))).or_default().hits += 1;
                 self.hits += 1;
                 return Found::Answer(answer);
             }
