@@ -301,7 +301,7 @@ pub fn note_load(
 pub fn note_inserts(context: &Context, transaction: &Transaction, table: &Table, keys: Vec<Key>) {
     if follows(context, transaction, table) {
         for key in governor::paced(keys) {
-            transaction.add_step(TableId(table.oid), [None, Some(key)], None, governor::memory_left);
+            transaction.add_step(TableId(table.oid), [None, Some(key)], governor::memory_left);
         }
     }
 }
@@ -348,7 +348,7 @@ fn interleave_steps(statement: &Execution, all: &[Changes]) -> Result<()> {
 
 /// For a row of a table that is followed, which is about to be written under the key that it has.
 pub(super) fn note_update(transaction: &Transaction, table: TableId, key: &Key) {
-    transaction.add_step(table, [Some(key.clone()), Some(key.clone())], None, governor::memory_left);
+    transaction.add_step(table, [Some(key.clone()), Some(key.clone())], governor::memory_left);
 }
 
 fn add_steps(context: &Context, transaction: &Transaction, changes: &Changes) -> Result<()> {
