@@ -56,7 +56,8 @@ fn main() -> Result<()> {
         file.finish_packed()?;
     }
     rocks.batch_writer().ingest_kept(&files)?;
-    let seat = |random: &mut SmallRng| (random.random_range(0..events), random.random_range(0..SEATS_PER_EVENT));
+    let seat =
+        |random: &mut SmallRng| (random.random_range(0..events), random.random_range(0..SEATS_PER_EVENT));
     let row_bytes = rocks.size_bytes(&KeyRange::all()) as f64 / f64::from(events * SEATS_PER_EVENT);
     print!("{row_bytes:.1} bytes a row");
     for batches in [0, batches] {
@@ -78,12 +79,15 @@ fn main() -> Result<()> {
             }
             (began.elapsed() / READS).as_secs_f64() * 1e6
         };
-        let get = |key: Key, exists| rows.get_with(&key, Effort::Memory).map(|it| assert_eq!(it.is_some(), exists));
+        let get =
+            |key: Key, exists| rows.get_with(&key, Effort::Memory).map(|it| assert_eq!(it.is_some(), exists));
         let mut round = || {
             let row = time(&|event, seat| get(key(event, seat), true));
             let absent = time(&|event, seat| get(key(event, seat).successor(), false));
             let scan = time(&|event, seat| {
-                rows.scan(&KeyRange { start: key(event, seat), end: key(event, seat + 10) }, walk, |_, _| Continue(()))
+                rows.scan(&KeyRange { start: key(event, seat), end: key(event, seat + 10) }, walk, |_, _| {
+                    Continue(())
+                })
             });
             format!("a row {row:.1}, none {absent:.1}, ten rows {scan:.1}")
         };

@@ -255,7 +255,8 @@ impl<S> Index<S> {
 
     fn split_at(&mut self, bound: &Key) {
         let leaf = self.tree.leaf(bound, false);
-        let littered_start = (leaf.block.sweep_after.is_some() && leaf.start != bound).then(|| leaf.start.clone());
+        let littered_start =
+            (leaf.block.sweep_after.is_some() && leaf.start != bound).then(|| leaf.start.clone());
         self.tree.split_at(bound);
         for start in littered_start.iter().flat_map(|start| [start, bound]) {
             self.littered.extend(self.tree.block(start).sweep_after.map(|after| (after, start.clone())));

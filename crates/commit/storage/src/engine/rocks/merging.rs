@@ -98,14 +98,21 @@ mod tests {
         const ROWS: u32 = 100_000;
         let directory = tempfile::tempdir().unwrap();
         let mut rocks = Rocks::open(directory.path(), 4 << 20).unwrap();
-        let row = |key: u32, batch: u32| xxhash_rust::xxh3::xxh3_128(&[key, batch].map(u32::to_le_bytes).concat());
+        let row =
+            |key: u32, batch: u32| xxhash_rust::xxh3::xxh3_128(&[key, batch].map(u32::to_le_bytes).concat());
         let write = |rocks: &mut Rocks, step: usize, batch: u32| {
             let keys = (batch % 2..ROWS).step_by(step);
             let rows = Vec::from_iter(keys.map(|key| (key.to_be_bytes(), row(key, batch).to_le_bytes())));
-            rocks.batch_writer().write(&[], rows.iter().map(|(key, row)| (&key[..], Some(&row[..])))).unwrap();
+            rocks
+                .batch_writer()
+                .write(&[], rows.iter().map(|(key, row)| (&key[..], Some(&row[..]))))
+                .unwrap();
             // Batches that follow each other so quickly would be a load.
             rocks.compaction.forget_batches();
-            while rocks.is_congested().unwrap() || rocks.merging.job.is_some() || rocks.is_compacting().unwrap() {
+            while rocks.is_congested().unwrap()
+                || rocks.merging.job.is_some()
+                || rocks.is_compacting().unwrap()
+            {
                 std::thread::yield_now();
             }
             let files = rocks.database().live_files().unwrap().into_iter();

@@ -40,12 +40,13 @@ impl ReusedIterator {
         keys: &KeyRange,
         mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> ControlFlow<(), KeyRange> {
-        let (number, mut rows) = self.replace(None).filter(|it| it.0 == snapshot.number).unwrap_or_else(|| {
-            let mut options = read_options(Effort::Memory, false);
-            options.set_snapshot(snapshot.owned.borrow_dependent());
-            let database = snapshot.owned.borrow_owner().clone();
-            (snapshot.number, Rows::new(database, |database| database.raw_iterator_opt(options)))
-        });
+        let (number, mut rows) =
+            self.replace(None).filter(|it| it.0 == snapshot.number).unwrap_or_else(|| {
+                let mut options = read_options(Effort::Memory, false);
+                options.set_snapshot(snapshot.owned.borrow_dependent());
+                let database = snapshot.owned.borrow_owner().clone();
+                (snapshot.number, Rows::new(database, |database| database.raw_iterator_opt(options)))
+            });
         let mut last = None::<SmallVec<[u8; 64]>>;
         let is_done = rows.with_dependent_mut(|_, rows| {
             rows.seek(&keys.start[..]);
