@@ -303,7 +303,8 @@ mod tests {
         for (hosts, rate) in [(99, 150_000), (32, 30_000), (6, 9_000), (3, 100)] {
             let hosts = (0..hosts).map(|index| format!("h{index},cores=8").parse().unwrap()).collect();
             let (demand, counts) = (demand(rate), Counts::default());
-            let file = plan(Arguments { hosts, demand, counts, ports: Ports::DEFAULT, cluster: None }).unwrap();
+            let file =
+                plan(Arguments { hosts, demand, counts, ports: Ports::DEFAULT, cluster: None }).unwrap();
             let planned = Counts { subscribers: Some(file.total(Role::Storage)), ..counts };
             assert_eq!(demand.lack_of_stores(planned), None, "at {rate}");
         }
