@@ -6,6 +6,8 @@
    The smallest cluster that tells is the one on which the figure was taken, since its two trios each carry a hot trio's share of the target when 55,000 commits a second are offered.
 2. **What does a cold store spend on a fan's list of orders, from a real disk, and what does a hot one spend over 100 million seats?** The earlier rehearsals had no profiler. Three cold trios that are as full as at 3 TB, and one hot trio, can tell.
 3. **Do the first changes pay on real machines, and does the whole script for 3 TB pass?** The same two clusters answer: the 32 machines for the hot trios' share, and the tiers for the load, a destroyed machine, the audit and `verify`.
+4. **What does the sale make over 3 TB now, from its first second, and does the load end with no operator?** The disks alone need 129 cold machines, and `plan` adds 103 larger ones for the target's rate.
+5. **Is the highest rate within 100 ms on 32 machines twice that of 0.5.0?** Both must run on the same machines, in turn.
 
 ## Before any change
 
@@ -82,3 +84,7 @@ A cold machine was destroyed during a sale of 8,000 a second, and the cluster wa
 
 **Then the rehearsal failed.** In the last seconds of the healing, placement began to move a large table to the hot tier, until those disks were full. Cold stores ran out of disk too, stores crashed again and again, and neither the audit nor `verify` ended within 460 s.
 We had not been watching, and so paid for nine minutes of that.
+
+The table was the index of orders, which had earned the hot tier and grew on the way. [Placement now allows for that](moves-that-pay.md#an-index-filled-the-hot-disks).
+
+**The second rehearsal passed,** on bbf88ad5 with a fresh profile. The load took 88 s, healing 76 s, and the audit and `verify` 127 s together. Its first sale had a commits' p99 of 338 ms, since the host of one of its two checkers' machines withheld 56%.
