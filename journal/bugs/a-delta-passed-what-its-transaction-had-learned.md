@@ -47,9 +47,9 @@ The tester of this fix, a model, found the first three, and a developer the othe
 | The update and the search, or the try for an advisory lock, are in one statement | The executor repeats the refusal once it has made its writes |
 | A session's advisory lock is refused, or a timeout, a cancel or a deadlock ends a wait | Every request for a lock notes that it waits. A rollback to a savepoint, which is the only way on, takes an unfinished wait for a refusal |
 | The holder has given its lock back, by an unlock or a rollback | Whoever has asked for a lock or has rolled back looks at the turns |
-| The other has rolled its own update back | Its commit touches the row all the same |
+| The other has rolled its own delta back | Its commit touches the row all the same. The first version did so for a real lock too, which failed whoever gave up one seat because the next was taken |
 
-A statement that *fails* at a lock before it has written its own update still tells the transaction nothing. It has no effect, so it is no other than one that was cancelled.
+A statement that *fails* at a lock before it has written its own update still tells the transaction nothing. It has no effect, so it is no other than one that was cancelled. The same goes for an ordinary update that is rolled back.
 
 ## Tests
 

@@ -451,3 +451,19 @@ CREATE TABLE customers (id int PRIMARY KEY, version int NOT NULL); INSERT INTO c
 --> COMMIT
 [a] COMMIT;
 --> ERROR 40001
+
+=== a_lock_that_was_given_up_after_a_refusal_fails_no_commit
+CREATE TABLE seats (id int PRIMARY KEY, buyer text); INSERT INTO seats VALUES (1), (2); CREATE TABLE waiting (buyer text);
+--> ok
+[a] BEGIN; SELECT FROM seats WHERE id = 2 FOR UPDATE;
+--> ok
+[b] BEGIN; SAVEPOINT s; SELECT FROM seats WHERE id = 1 FOR UPDATE;
+--> ok
+[b] SELECT FROM seats WHERE id = 2 FOR UPDATE NOWAIT;
+--> ERROR 55P03
+[b] ROLLBACK TO s; INSERT INTO waiting VALUES ('Bob');
+--> ok
+[a] UPDATE seats SET buyer = 'Ann'; COMMIT;
+--> ok
+[b] COMMIT;
+--> COMMIT

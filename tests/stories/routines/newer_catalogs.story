@@ -368,3 +368,37 @@ COMMIT;
 SELECT line FROM log;
 --> line:text
 --> id
+
+=== a_copy_whose_trigger_locks_no_row_outlasts_a_new_label
+CREATE TYPE unit AS ENUM ('a'); CREATE TABLE prices (id int PRIMARY KEY, unit unit);
+    CREATE FUNCTION slowly() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+    PERFORM pg_sleep(1); NEW.unit := 'a'::unit; RETURN NEW; END $$;
+    CREATE TRIGGER slowly BEFORE INSERT ON prices FOR EACH ROW EXECUTE FUNCTION slowly();
+--> ok
+[b] COPY prices (id) FROM STDIN;
+<-- "1\n2\n3\n4\n"
+--> waits 500 ms
+ALTER TYPE unit ADD VALUE 'b';
+--> ALTER TYPE
+[b] ...
+--> COPY 4
+
+=== a_deferred_trigger_waits_for_a_change_of_the_table_that_it_writes
+\except rc-snapshot: no table is locked there
+CREATE TABLE log (line text); CREATE TABLE orders (id int);
+    CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO log VALUES ('ordered'); RETURN NEW; END $$;
+    CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit();
+--> ok
+[b] BEGIN; INSERT INTO orders VALUES (1);
+--> ok
+BEGIN; ALTER TABLE log ADD shop int DEFAULT 7;
+--> ok
+[b] COMMIT;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> COMMIT
+TABLE log;
+--> line:text | shop:int4
+--> ordered | 7

@@ -1239,10 +1239,40 @@ BEGIN; UPDATE seats SET block = 1; INSERT INTO seats VALUES (2, 1);
 --> waits
 COMMIT;
 --> COMMIT
--- S2: under PostgreSQL's READ COMMITTED, a locking query, a MERGE or a routine's statement that has waited, and whose matches come from `< ANY` or a `UNION ALL`, also takes rows that were inserted meanwhile.
 [b] ...
 --> id:int4
 --> 1
---[bug]> id:int4
---[bug]> 1
---[bug]> 2
+
+=== a_routines_statement_that_cannot_recheck_takes_no_row_that_came_meanwhile
+-- Fixed (S2): it started afresh, as the query above did, and found the new row too.
+\except rc-snapshot: it is about PostgreSQL's READ COMMITTED
+CREATE TABLE seats (id int PRIMARY KEY, block int, buyer text); INSERT INTO seats VALUES (1, 2), (2, 2); CREATE TABLE circle (block int); INSERT INTO circle VALUES (3);
+--> ok
+BEGIN; UPDATE seats SET block = id * id; INSERT INTO seats VALUES (3, 1); INSERT INTO circle VALUES (9);
+--> ok
+[b] DO $$ BEGIN UPDATE seats SET buyer = 'Bob' WHERE block < ANY (SELECT block FROM circle); UPDATE seats SET block = 0 WHERE id = 3; END $$;
+--> waits
+COMMIT;
+--> COMMIT
+[b] ...
+--> DO
+SELECT * FROM seats;
+--> id:int4 | block:int4 | buyer:text
+--> 1 | 1 | Bob
+--> 2 | 4 | NULL
+--> 3 | 0 | NULL
+
+=== a_merge_that_cannot_recheck_takes_no_row_that_came_meanwhile
+\except rc-snapshot: it is about PostgreSQL's READ COMMITTED
+CREATE TABLE seats (id int PRIMARY KEY, block int, buyer text); INSERT INTO seats VALUES (1, 2); CREATE TABLE circle (block int); INSERT INTO circle VALUES (3);
+--> ok
+BEGIN; UPDATE seats SET block = 1; INSERT INTO seats VALUES (2, 1);
+--> ok
+[b] MERGE INTO seats USING (SELECT 'Bob' AS name) buyers ON block < ANY (SELECT block FROM circle) WHEN MATCHED THEN UPDATE SET buyer = name;
+--> waits
+COMMIT;
+--> COMMIT
+-- S2: under PostgreSQL's READ COMMITTED, a MERGE, a loop, a cursor or a locking query with a `LIMIT` that has waited, and whose matches come from `< ANY` or a `UNION ALL`, also takes rows that were inserted meanwhile.
+[b] ...
+--> MERGE 1
+--[bug]> MERGE 2

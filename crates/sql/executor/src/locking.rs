@@ -3,6 +3,7 @@
 pub(crate) mod candidates;
 pub(crate) mod first_run;
 pub(crate) mod found_rows;
+mod matching_again;
 mod omitted;
 pub(crate) mod recheck;
 pub(crate) mod waiting;
@@ -177,21 +178,35 @@ impl Execution<'_> {
         if skips && !has_turns {
             batch = queues.candidates_for(table, batch);
         }
-        let (target, found_at) = (Target::of_lock(lock, input), self.snapshot_of_found_rows().await?);
+        let (target, mut found_at) = (Target::of_lock(lock, input), self.snapshot_of_found_rows().await?);
+        let (mut may_match_again, mut earlier) = (false, None);
+        if let (Some(found_at), [(_, first)], usize::MAX) = (&mut found_at, &lock.tables[..], batch) {
+            may_match_again = !skips && is_own() && self.may_match_again();
+            if may_match_again {
+                (earlier, *found_at) = Box::pin(self.rows_to_match_again(*first, *found_at)).await?;
+            }
+        }
         let (mut cursor, mut rows) = (self.open(input), self.spool(&input.live));
         while wanted > 0 {
             let mut keys = Vec::new();
             while rows.len() < batch && cursor.next().await? {
-                keys.push((rows.len(), self.locked_keys(lock)));
-                rows.push()?;
+                let own = self.locked_keys(lock);
+                if earlier.as_ref().is_none_or(|earlier| own.iter().all(|key| earlier.contains(key))) {
+                    keys.push((rows.len(), own));
+                    rows.push()?;
+                }
             }
+            self.keep_for_next_run(earlier.take());
             let Some(last) = rows.len().checked_sub(1) else { break };
             let mut found = Found::new(found_at, keys);
-            found.are_last = rows.len() < batch;
+            (found.are_last, found.may_look_again) = (rows.len() < batch, may_match_again);
             while let Some(mut next) = found.next_place().filter(|_| wanted > 0) {
                 let row_at = |place| rows.row(place);
                 let locked =
                     self.lock_next(lock, &target, &mut found, step.min(wanted), has_turns, row_at).await?;
+                if let Some(found_at) = found_at.filter(|_| may_match_again && found.next_place().is_some()) {
+                    return Err(self.match_again(found.undecided().concat(), found_at));
+                }
                 let end = found.next_place().unwrap_or(last + 1);
                 if skips {
                     skipped += end - next - locked.len();

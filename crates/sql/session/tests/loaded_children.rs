@@ -80,6 +80,28 @@ fn for_update_misses_no_child_of_a_copy_that_has_outlasted_its_checkers() {
     }
 }
 
+/// One of the checkers has hints of the load, and not its table's lock.
+#[test]
+fn for_update_misses_no_child_of_a_copy_that_has_lost_only_hints() {
+    let load = Load { is_staged: true, reference: "orders" };
+    let mut rivals = 0;
+    for checker in Vec::from_iter(load.world().cluster.topology().nodes_in(Role::Checker)) {
+        let mut world = load.world();
+        let (mut loader, mut holder) = (copy(&mut world, "lines"), world.connect());
+        world.tidy(&[&loader], 3);
+        world.cluster.restart_node(checker);
+        world.tidy(&[&loader], 3);
+        let order =
+            world.ask(&mut holder, "SELECT id FROM orders WHERE id > 0 LIMIT 1 FOR UPDATE SKIP LOCKED");
+        let Ok(order) = order.parse() else { continue };
+        assert_eq!(hold(&mut world, &mut holder, order), "0");
+        let outcomes = [&mut loader, &mut holder].map(|it| world.ask(it, "COMMIT"));
+        assert_eq!(outcomes, ["COMMIT", "ERROR 40001"], "without {checker}");
+        rivals += 1;
+    }
+    assert!(rivals > 1, "only {rivals} checkers had hints");
+}
+
 #[test]
 fn for_update_and_an_unstaged_copy_whose_checkers_have_failed_do_not_both_commit() {
     for level in crate::support::story::LEVELS {

@@ -23,8 +23,8 @@ pub(super) struct HeldByOthers {
     has_rolled_back: bool,
     /// That up to which it has gone through them, so that a loop does not do so for each refusal.
     relied_until: usize,
-    /// The rows at which it relies on having had its turn.
-    turns: Seldom<Vec<Key>>,
+    /// The rows at which it relies on having had its turn, each with whether it had only added to that.
+    turns: Seldom<Vec<(Key, bool)>>,
     turns_before_statement: usize,
 }
 
@@ -86,7 +86,7 @@ impl State {
                 self.note(Reading::Columns(Columns::ALL), || Target::Key(row.clone()));
             }
             if is_delta || is_users && self.queue_entries.is_lock(&row) {
-                self.held_by_others.turns.push(row);
+                self.held_by_others.turns.push((row, is_delta));
             }
         }
     }
@@ -123,8 +123,10 @@ impl Transaction {
 
     /// Due at the commit. It replaces the rows to which it has added, since another's delta would pass a delta unasked.
     pub(crate) async fn touch_turns(&self) -> Result<()> {
-        let mut rows = std::mem::take(&mut *self.state().held_by_others.turns);
-        // What it has learned outlasts a rollback of its own write.
+        let mut turns = std::mem::take(&mut *self.state().held_by_others.turns);
+        // A rollback to a savepoint gives a lock up. But a delta never had the turn that it stood for.
+        turns.retain(|(row, is_delta)| *is_delta || self.state().writes.get(row).is_some());
+        let mut rows = Vec::from_iter(turns.into_iter().map(|(row, _)| row));
         rows.iter().filter(|row| self.state().writes.get(row).is_none()).for_each(|row| self.touch(row));
         if self.database.cluster_version() >= ClusterVersion::V11 {
             rows.iter().for_each(|row| self.touch(&turn_of(row)));

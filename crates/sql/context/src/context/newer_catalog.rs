@@ -8,7 +8,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use catalog::{Catalog, Lookup, Object};
+use catalog::{Catalog, Lookup, Object, Routine};
 use protocol::Epoch;
 use transaction::Transaction;
 use types::Error;
@@ -80,8 +80,11 @@ fn outdated_lookups(old: &Catalog, new: &Catalog) -> BTreeSet<Lookup> {
             let fields = Object::fields(object).into_iter().flatten();
             Vec::from_iter(fields.map(|it| (it.name.clone(), it.ty, it.modifier, it.domain, it.collation)))
         };
-        match one {
-            Object::Type(_) | Object::Routine(_) => are_same(one, other),
+        match (one, other) {
+            (Object::Type(old), Object::Type(new)) if old.definition != new.definition => false,
+            (Object::Routine(old), Object::Routine(new)) => {
+                Routine { comment: new.comment.clone(), ..Routine::clone(old) } == **new
+            }
             _ => one.identity() == other.identity() && shape(one) == shape(other),
         }
     };

@@ -35,6 +35,8 @@ pub(crate) struct Runs {
     pub can_be_undone_alone: bool,
     /// It has to be run again by itself, and keep to nothing that it has found.
     pub must_start_afresh: Cell<bool>,
+    /// For a routine's statement: the rows that are [matched again](super::matching_again).
+    pub rows_to_match: Cell<Option<Box<transaction::FoundRows>>>,
     /// The first slot of a scan that reads at the transaction's snapshot all the same.
     pub present_scan: Cell<Option<Slot>>,
     /// The last snapshot at which it is known to have held all the rows that it had locked.

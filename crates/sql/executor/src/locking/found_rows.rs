@@ -59,11 +59,7 @@ impl Execution<'_> {
         rows: &mut Spool<'_>,
         found_at: Epoch,
     ) -> Outcome<RowsToWrite> {
-        let (earlier, mut found_at) = (self.rows_to_match_again(), found_at);
-        if earlier.is_some() {
-            self.runs.present_scan.set(Some(write.first));
-            found_at = self.transaction.snapshot().await?;
-        }
+        let (earlier, found_at) = self.rows_to_match_again(write.first, found_at).await?;
         let (mut seen, mut lacks_pairs) = (HashSet::default(), false);
         let is_kept = |key: &Key, rows: &Spool| {
             if earlier.as_ref().is_some_and(|earlier| !earlier.contains(key)) {
@@ -75,24 +71,9 @@ impl Execution<'_> {
         };
         let (keys, omitted) = self.find(write, input, rows, None, is_kept).await?;
         drop(seen);
-        if earlier.is_some() {
-            self.transaction.swap_found_rows(earlier);
-        }
+        self.keep_for_next_run(earlier);
         let locked = self.lock_and_renew(write, input, (rows, omitted.as_deref()), keys, found_at).await?;
         if lacks_pairs && locked.has_left_out { Err(self.start_afresh()) } else { Ok(locked) }
-    }
-
-    /// Whether it is a client's statement whose only write or lock finds all of its rows first.
-    fn may_match_again(&self) -> bool {
-        let nesting = &self.program.nesting;
-        self.caller.is_none() && nesting.targets.len() == 1 && !nesting.changes_row_by_row
-    }
-
-    /// The rows that an earlier run has locked and could not recheck. This run reads them as they are now, and all else as
-    /// at first. So as in PostgreSQL, it takes no row that has come since.
-    fn rows_to_match_again(&self) -> Option<FoundRows> {
-        let found = self.may_match_again().then(|| self.transaction.swap_found_rows(None))?;
-        found.filter(|_| self.transaction.first_run().is_some())
     }
 
     /// Locks the one row in `rows`, which has this `key`, and leaves it there if it is to be changed.
@@ -132,8 +113,7 @@ impl Execution<'_> {
         let (target, row_at) = (Target::of_write(write, input).without(omitted), |place| rows.row(place));
         let locked = self.lock_and_recheck(&target, &mut found, usize::MAX, row_at, lock).await?;
         if let undecided @ [_, ..] = found.undecided() {
-            self.transaction.swap_found_rows(Some(FoundRows::new(undecided.as_flattened().to_vec(), None)));
-            return Err(self.transaction.restart_statement().into());
+            return Err(self.match_again(undecided.as_flattened().to_vec(), found_at));
         }
         let (mut kept, mut places) =
             (RowsToWrite { has_left_out: found.has_left_out, ..RowsToWrite::default() }, Vec::new());

@@ -535,19 +535,21 @@ impl<'a> Activation<'a> {
             rarely(|| self.caller.write_early(None)).await?;
             start = Some(Box::new((transaction.savepoint(), context.mark())));
         }
-        let mut has_started_afresh = false;
+        let (mut has_started_afresh, mut rows_to_match) = (false, None);
         let lookout = |row: &[Value]| crate::predict::predict_from_row(row, transaction);
         loop {
             let mut execution = self.begin(program, parameters, false).await?;
             execution.lookout = self.code.routine.is_volatile().then_some(&lookout);
             execution.prepare_to_repeat(first_run.as_ref()).await?;
             execution.runs.can_be_undone_alone = start.is_some();
+            execution.runs.rows_to_match.set(rows_to_match.take());
             let answer = self.answer(&execution, wanted).await;
             if execution.runs.must_start_afresh.get() {
                 first_run = None;
                 has_started_afresh = true;
             } else if let Some(snapshot) = execution.runs.must_repeat.get() {
                 first_run.get_or_insert_with(|| transaction.first_run_at(snapshot));
+                rows_to_match = execution.runs.rows_to_match.take();
             } else {
                 if has_started_afresh && answer.is_ok() {
                     transaction.forget_fresh_starts_beyond(fresh_starts);

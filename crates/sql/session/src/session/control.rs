@@ -152,7 +152,7 @@ impl Session {
                 done => break done,
             }
             self.context.go_back_to(&mark);
-            if transaction.outrun_schema_versions().is_some()
+            if (self.needs_new_snapshot() || transaction.outrun_schema_versions().is_some())
                 && let Err(failure) = self.load_catalog().await
             {
                 break Err(failure);
