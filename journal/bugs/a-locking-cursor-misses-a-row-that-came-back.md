@@ -13,6 +13,7 @@ The news of a lock moves the snapshot to the checker's position, which may be be
 ## Fix
 
 Before a fetch leaves out a row that it has not locked, it takes a fresh snapshot, once, and follows its rows there. Other statements begin with a fresh one. That costs such a fetch one round trip.
+[A later fix](a-row-was-left-out-while-its-writer-brought-it-back.md) has replaced this, and its stories need no luck.
 
 ## Test
 

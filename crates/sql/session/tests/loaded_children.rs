@@ -1,7 +1,7 @@
 //! At PostgreSQL's READ COMMITTED, `FOR UPDATE` misses no child of a load, even one that holds no lock on its parent.
 
 use crate::support::{Connection, Transcript, World};
-use protocol::Role;
+use protocol::{Key, RangeMap, Role};
 
 const ROWS: u32 = 3000;
 const ORDERS: &str = "
@@ -80,26 +80,21 @@ fn for_update_misses_no_child_of_a_copy_that_has_outlasted_its_checkers() {
     }
 }
 
-/// One of the checkers has hints of the load, and not its table's lock.
 #[test]
 fn for_update_misses_no_child_of_a_copy_that_has_lost_only_hints() {
-    let load = Load { is_staged: true, reference: "orders" };
-    let mut rivals = 0;
-    for checker in Vec::from_iter(load.world().cluster.topology().nodes_in(Role::Checker)) {
-        let mut world = load.world();
-        let (mut loader, mut holder) = (copy(&mut world, "lines"), world.connect());
-        world.tidy(&[&loader], 3);
-        world.cluster.restart_node(checker);
-        world.tidy(&[&loader], 3);
-        let order =
-            world.ask(&mut holder, "SELECT id FROM orders WHERE id > 0 LIMIT 1 FOR UPDATE SKIP LOCKED");
-        let Ok(order) = order.parse() else { continue };
-        assert_eq!(hold(&mut world, &mut holder, order), "0");
-        let outcomes = [&mut loader, &mut holder].map(|it| world.ask(it, "COMMIT"));
-        assert_eq!(outcomes, ["COMMIT", "ERROR 40001"], "without {checker}");
-        rivals += 1;
-    }
-    assert!(rivals > 1, "only {rivals} checkers had hints");
+    let mut world = Load { is_staged: true, reference: "orders" }.world();
+    // No stripe of a table's lock is in the buckets between these two.
+    let [first, end] = [1, 32].map(|bucket| Key::from(&[bucket][..]));
+    let partitions = [Key::start(), first.clone(), end].map(|start| (start, None));
+    world.cluster.rearrange(|topology| topology.checkers = RangeMap::from_starts(partitions.into()));
+    let (mut loader, mut holder) = (copy(&mut world, "lines"), world.connect());
+    world.tidy(&[&loader], 3);
+    let checker = world.cluster.topology().checkers.get(&first).1.unwrap().node;
+    world.cluster.restart_node(checker);
+    world.tidy(&[&loader], 3);
+    let order = world.ask(&mut holder, "SELECT id FROM orders WHERE id > 0 LIMIT 1 FOR UPDATE SKIP LOCKED");
+    assert_eq!(hold(&mut world, &mut holder, order.parse().unwrap()), "0");
+    assert_eq!([&mut loader, &mut holder].map(|it| world.ask(it, "COMMIT")), ["COMMIT", "ERROR 40001"]);
 }
 
 #[test]
