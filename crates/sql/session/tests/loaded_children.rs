@@ -91,7 +91,7 @@ fn for_update_misses_no_child_of_a_copy_that_has_lost_only_hints() {
     world.tidy(&[&loader], 3);
     let checker = world.cluster.topology().checkers.get(&first).1.unwrap().node;
     // If it came back, it would be given another partition, with locks.
-    world.cluster.crash(checker, true);
+    world.cluster.world.pause(checker, true);
     world.tidy(&[&loader], 3);
     let order = world.ask(&mut holder, "SELECT id FROM orders WHERE id > 0 LIMIT 1 FOR UPDATE SKIP LOCKED");
     assert_eq!(hold(&mut world, &mut holder, order.parse().unwrap()), "0");
