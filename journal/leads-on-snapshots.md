@@ -14,6 +14,6 @@
 | A loop in a `DO` block keeps a volatile function's value from before its wait | No bug. It is PostgreSQL's own answer, and the statement starts again if it goes on to write that row |
 | `NO ACTION` is checked after all cascades, a volatile function is called less often after a wait, and a function's row is converted | Not attempted. Their marked tests stay |
 | `NOWAIT` was once refused for 93 ms during a `scale` | Not attempted. It did not recur in 141 scales then |
-| A load that loses only its hints has no test | It has one now, and holds |
+| A load that loses only its hints has no test | It has one now, which holds, but does not catch that rule's mutant |
 | Two races of a sequence's owner have no test | Not attempted |
 | A lock that is given back during a hand-over may stay, and a repeated pick may hold more rows | Not attempted |

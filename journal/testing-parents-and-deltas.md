@@ -60,7 +60,8 @@ A staged load moves its snapshot just before its commit, so it fails only if the
 It costs `FOR UPDATE` of a referenced table one more key in its check, at a checker that is asked anyway. A load keeps up to 262,144 more keys in memory. Neither was measured.
 
 At first no test lost a hint alone. A restart of all checkers takes the load's table lock too, which has the commit ask about its hints anyway. So a mutant that left the hints out of the commit's lease ids survived.
-`for_update_misses_no_child_of_a_copy_that_has_lost_only_hints` now restarts a checker whose partition has no stripe of that lock. Its first version restarted each of the usual two, and the mutant survived that too.
+`for_update_misses_no_child_of_a_copy_that_has_lost_only_hints` now stops a checker whose partition has no stripe of that lock, and the holder fails as it should. But the mutant survives that too, in three versions of the test, and so is not listed.
+Something else must make the commit ask about its hints there. What that is was not traced.
 
 ## What is left
 

@@ -41,7 +41,7 @@ These were judged by reading, and by what PostgreSQL is known to do. Only the fi
 | The delay after wrong passwords does not slow a guesser with many connections | PostgreSQL has no delay at all. To make one address's attempts take turns would let a guesser lock out an application behind the same balancer, since the right password must wait as long as a wrong one |
 | The audit trail loses lines while its reader has stalled or its disk is full | Nobody gains a right by that, a change of schema or rights fails instead, and the loss is counted and raises an alert. PostgreSQL too runs statements whose lines a full disk loses |
 | A change of a key column's type does not notice orphans | Only a superuser who had turned the key off can have left them. The change makes no new one, and validates the key if it changes any value |
-| A load that loses only its hints lets `FOR UPDATE` miss children | [It does not](testing-parents-and-deltas.md#a-load-that-holds-no-lock-on-a-parent), and now has a test |
+| A load that loses only its hints lets `FOR UPDATE` miss children | It does not, in [a new test](testing-parents-and-deltas.md#a-load-that-holds-no-lock-on-a-parent). That rule's mutant still survives |
 | `NO ACTION` is checked after all cascades | That is the standard's rule. PostgreSQL's answer depends on the order in which its rows happen to be stored. The marked test stays, as a difference |
 
 ## Still open
