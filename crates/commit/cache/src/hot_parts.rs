@@ -16,8 +16,8 @@ const MOST_PARTS: usize = 32;
 const LOOKUPS_PER_WORTH: u64 = 400;
 /// …up to this many changes.
 const MOST_CHANGES_PER_LOOKUP: u64 = 64;
-/// The most changes that one feeder takes, which keeps about a third of its thread busy.
-const MOST_CHANGES: u64 = 400_000;
+/// The most changes that one feeder takes, which keeps about half of its thread busy.
+const MOST_CHANGES: u64 = 200_000;
 /// The most changes to one part that its shard's routers stream to all gateways together: about 200 MB a second.
 const MOST_STREAMED_CHANGES: u64 = 4_000_000;
 

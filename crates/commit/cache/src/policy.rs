@@ -64,6 +64,8 @@ struct Table {
     lasting_changes: f32,
     /// About how many of its keys [`Repeats`](crate::repeats::Repeats) remembers.
     remembered_keys: f32,
+    /// The widest [spread](Self::spread) of the last minute or so. A pause in the traffic must not make it look small.
+    lasting_spread: f32,
     /// Finished fills, and those of them that left no gap beyond their rows.
     fills: u64,
     closing_fills: u64,
@@ -101,12 +103,9 @@ impl Table {
         extrapolate(self.usage.hits, self.usage.lookups()).min(extrapolate(self.closing_fills, self.fills))
     }
 
-    /// Whether its misses repeat so seldom that its rows cannot fit. That shows without a trial.
-    fn is_plainly_scattered(&self, gateways: u64, config: &Config) -> bool {
-        let Usage { misses, repeats, .. } = self.usage;
-        let keys =
-            self.remembered_keys as u128 * u128::from(misses) / u128::from(repeats + ASSUMED_SUCCESSES);
-        !fits(keys * OVERHEAD_BYTES as u128, gateways, config)
+    /// How many keys its lookups are spread over, by how seldom its misses repeat. That shows without a trial.
+    fn spread(&self) -> f32 {
+        self.remembered_keys * self.usage.misses as f32 / (self.usage.repeats + ASSUMED_SUCCESSES) as f32
     }
 
     fn ban(&mut self, table: TableId, reason: &str, others: u32, config: &Config, now: Time) {
@@ -119,12 +118,13 @@ impl Table {
 
     /// Other misses have left this share of its `remembered` keys in their places.
     fn fade(&mut self, remembered: f32) {
+        self.lasting_spread = self.lasting_spread.max(self.spread());
         self.usage.fade();
         fade(&mut self.changes);
         self.remembered_keys *= remembered;
         self.credit_bytes -= self.credit_bytes / 8;
         self.lasting_reads += f32::from(std::mem::take(&mut self.is_read));
-        for count in [&mut self.lasting_reads, &mut self.lasting_changes] {
+        for count in [&mut self.lasting_reads, &mut self.lasting_changes, &mut self.lasting_spread] {
             *count -= *count / 512.0;
         }
     }
@@ -270,8 +270,17 @@ impl Policy {
         self.reviews *= u32::from(!admits_slow);
         let others = self.others;
         // Among many gateways a trial is dear, so a table has to show first that its keys are wanted again.
+        // Among few, only its first trial is free of that.
         let is_busy = |table: &Table| {
             (if others == 0 { table.usage.lookups() } else { table.usage.wanted() }) >= config.least_lookups
+        };
+        let may_fit = |table: &Table| {
+            let keys = if table.usage.wanted() >= config.least_lookups {
+                table.spread()
+            } else {
+                table.spread().max(table.lasting_spread)
+            };
+            others == 0 && table.bans == 0 || fits(keys as u128 * OVERHEAD_BYTES as u128, gateways, config)
         };
         let is_candidate = |table: &Table| {
             !table.is_followed
@@ -280,7 +289,7 @@ impl Policy {
                     || admits_slow
                         && table.is_quiet_and_in_use(config.least_lookups.div_ceil(4).max(2), others))
                 && table.is_read_enough(gateways)
-                && (others == 0 || !table.is_plainly_scattered(gateways, config))
+                && may_fit(table)
         };
         let is_urgent = |table: &&Table| is_candidate(table) && is_busy(table);
         let wanted = self.followed().count() + self.tables.values().filter(is_urgent).count();
@@ -407,7 +416,7 @@ mod tests {
     #[test]
     fn a_large_or_busy_table_is_followed_only_where_gateways_are_few() {
         let (quiet, busy) = (
-            Usage { hits: 500, misses: 500, repeats: 0, writes: 0 },
+            Usage { hits: 500, misses: 500, repeats: 500, writes: 0 },
             Usage { hits: 1000, misses: 0, repeats: 0, writes: 150 },
         );
         assert_eq!([1, 13].map(|gateways| reviews_followed(quiet, 4 << 20, gateways)), [100, 3]);
@@ -421,7 +430,30 @@ mod tests {
     }
 
     #[test]
-    fn a_huge_table_that_is_read_at_random_is_tried_ever_more_seldom() {
-        assert_eq!(reviews_followed(Usage { hits: 1, misses: 3000, repeats: 0, writes: 0 }, 4 << 20, 1), 3);
+    fn a_huge_table_that_is_read_at_random_is_tried_once() {
+        assert_eq!(reviews_followed(Usage { hits: 1, misses: 3000, repeats: 0, writes: 0 }, 4 << 20, 1), 1);
+    }
+
+    #[test]
+    fn a_table_whose_misses_repeat_but_whose_rows_do_not_fit_is_tried_ever_more_seldom() {
+        assert_eq!(
+            reviews_followed(Usage { hits: 1, misses: 3000, repeats: 2000, writes: 0 }, 4 << 20, 1),
+            3
+        );
+    }
+
+    #[test]
+    fn a_huge_table_is_not_taken_for_a_quiet_one_when_its_traffic_pauses() {
+        let (mut policy, config, mut now) = (Policy::default(), Config::default(), Time::ZERO);
+        for review in 0..900 {
+            now = now + config.review_interval;
+            policy.count_usage(
+                TABLE,
+                Usage { misses: if review < 300 { 3_000 } else { 0 }, ..Usage::default() },
+            );
+            policy.take_turns(13, |_| 0);
+            policy.review(&BTreeMap::new(), 13, &config, now);
+            assert_eq!(policy.followed().count(), 0, "it is followed at review {review}");
+        }
     }
 }
