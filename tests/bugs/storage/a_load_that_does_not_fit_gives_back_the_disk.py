@@ -15,7 +15,6 @@ Suggested fix: let a builder, or the reclaiming of its lease, tell the stores to
 It showed in 4 of 4 runs. On 0.4.1, writes resume within 5 s.
 The control: with CONTROL=1 the load's first row is longer than 512 KiB, so it goes as plain rows. It fills the disks and fails too, and writes resume.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 from _stores import MB, stores_on_disks, with_mounts_of_its_own

@@ -5,7 +5,7 @@
 
 use crate::engine::{Engine, Error, Result, SortedFile};
 use protocol::message::probe::{FilePiece, Finding, ProbeReply};
-use protocol::{Context, Epoch, FileId, NodeId, Time, limits};
+use protocol::{Context, Epoch, FileId, NodeId, Time, limits, timing};
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
 use std::time::Duration;
@@ -13,8 +13,10 @@ use xxhash_rust::xxh3::Xxh3;
 
 /// Further files are refused.
 const MOST_FILES: usize = limits::BACKLOG;
-/// A file that has not been attached by then is thrown away.
+/// A file that has not been attached by then is thrown away…
 const LIFETIME: Duration = Duration::from_secs(600);
+/// …or by then, if its room is needed. A load that has failed on a full disk leaves such files.
+const LIFETIME_WITHOUT_ROOM: Duration = timing::IDLE_TIMEOUT;
 
 struct Partial<F> {
     file: F,
@@ -31,7 +33,7 @@ enum State<F> {
 }
 
 pub struct Arrivals<F> {
-    /// Each with the time at which it is thrown away.
+    /// Each with the time at which its last piece came.
     files: BTreeMap<FileId, (State<F>, Time)>,
 }
 
@@ -43,7 +45,7 @@ impl<F: SortedFile> Arrivals<F> {
     /// Takes on what an earlier process has kept.
     pub fn load(&mut self, engine: &impl Engine, now: Time) {
         for id in engine.kept_files() {
-            self.files.entry(id).or_insert((State::Whole, now + LIFETIME));
+            self.files.entry(id).or_insert((State::Whole, now));
         }
     }
 
@@ -66,7 +68,7 @@ impl<F: SortedFile> Arrivals<F> {
             None => Partial { file: engine.new_kept_file(id), hasher: Box::default(), bytes: 0 },
         };
         let ((sender, receiver), waker) = (channel(), context.waker.clone());
-        self.files.insert(id, (State::Busy(receiver, from, probe), context.now + LIFETIME));
+        self.files.insert(id, (State::Busy(receiver, from, probe), context.now));
         engine.run_in_background(move || {
             _ = sender.send(partial.add(piece));
             waker.wake();
@@ -75,18 +77,19 @@ impl<F: SortedFile> Arrivals<F> {
     }
 
     /// Answers for the pieces that have been written, and throws away the files that are no longer needed.
-    pub fn tick(&mut self, durable: Epoch, engine: &mut impl Engine, context: &mut Context) -> Time {
-        let mut wake = Time::NEVER;
-        self.files.retain(|id, (state, expiry)| {
+    pub fn tick(&mut self, durable: Epoch, needs_room: bool, engine: &mut impl Engine, context: &mut Context) -> Time {
+        let (mut wake, lifetime) = (Time::NEVER, if needs_room { LIFETIME_WITHOUT_ROOM } else { LIFETIME });
+        self.files.retain(|id, (state, came)| {
+            let expiry = *came + lifetime;
             let is_needed = match *state {
                 State::Busy(..) => state.poll(*id, context),
                 State::AttachedAt(epoch) => durable < epoch,
-                State::Partial(_) | State::Whole => context.now < *expiry,
+                State::Partial(_) | State::Whole => context.now < expiry,
             };
             if !is_needed {
                 engine.discard_kept_file(*id);
             } else if matches!(state, State::Partial(_) | State::Whole) {
-                wake = wake.min(*expiry);
+                wake = wake.min(expiry);
             }
             is_needed
         });
