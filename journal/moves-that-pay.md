@@ -16,3 +16,11 @@ The counters of that sale say which moves they were: two `moves_for_merging` a s
 | A trio that is behind with a load looks empty, and was given ranges on top | While a tier grows by a thirty-second in ten seconds, only a node with few keys or half as much again as the mean counts as uneven |
 
 Moving only off stores that are congested was considered and not built. It would leave a hot event on one trio until that is full.
+
+## An index filled the hot disks
+
+In a rehearsal with 179 million orders, the index of accounts had been busy for long enough to earn the hot tier, and its 5.4 GB fitted the 12 that the tier allows. The move waited for a repair, and then filled three disks of 25 GB.
+The first guess was a wrong measurement of the orders, and the topology showed that those had stayed cold. A hot machine borrowed 5 GB, logged that its engine had refused lent files, and copied 8 GB more by pages, which a small store hardly compresses. That does not account for all of the 21 GB that it then held.
+Placement then moved ranges off the full disks, and filled cold ones, because each store was given as much as its whole machine had room for.
+
+A table now counts three times when it is to enter the hot disks, and so does any copy that can wait. All copies to a machine's stores count against its one disk.

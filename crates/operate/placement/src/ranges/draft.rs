@@ -20,6 +20,9 @@ const FULL_RANGES: f64 = 1024.0;
 /// …but a node's share of it still makes this many, so that it can be balanced and rebuilt by many.
 const FULL_RANGES_OF_A_NODE: f64 = 16.0;
 
+/// A copy may take this many times its size. A store that is not yet large compresses less, and compaction needs room too.
+pub const EXPANSION: f64 = 3.0;
+
 #[derive(Clone)]
 pub struct Piece {
     pub keys: KeyRange,
@@ -111,6 +114,8 @@ pub struct Draft<'a> {
     pub range_bytes: f64,
     /// The padding of each bucket, for each tier. The hot one has the bucket's beginning, and the cold one its end.
     bucket_bytes: [f64; 2],
+    /// What is being copied to each machine. Its stores share a disk, and each tells of all the room there.
+    incoming_bytes: HashMap<usize, f64>,
     last_id: RangeId,
 }
 
@@ -130,6 +135,7 @@ impl<'a> Draft<'a> {
             mean_reads: 0.0,
             range_bytes: config.most_range_bytes as f64,
             bucket_bytes: [0.0; 2],
+            incoming_bytes: HashMap::default(),
             config,
             survey,
             steps,
@@ -216,6 +222,7 @@ impl<'a> Draft<'a> {
             if !piece.spec.replicas.contains(&node) {
                 replica.copies = if add { replica.copies + 1 } else { replica.copies - 1 };
                 replica.copying_bytes += sign * piece.size_bytes;
+                *self.incoming_bytes.entry(replica.machine).or_default() += sign * piece.size_bytes;
             }
         }
     }
@@ -270,15 +277,23 @@ impl<'a> Draft<'a> {
 
     /// Whether `node` may take on one more copy now.
     pub fn has_room(&self, node: NodeId, size_bytes: f64) -> bool {
-        let Replica { copies, copying_bytes, room_bytes, .. } = self.replicas[&node];
+        let Replica { copies, copying_bytes, .. } = self.replicas[&node];
         let bytes = copying_bytes.max(0.0) + size_bytes;
         let has_time = copies < MOST_COPIES && bytes <= MOST_LARGE_COPIES * self.range_bytes;
-        bytes < room_bytes && (copies == 0 || has_time)
+        self.has_disk(node, size_bytes, 1.0) && (copies == 0 || has_time)
     }
 
-    /// The same, for a copy that could as well wait. It would only add to the work of a node that is congested.
+    /// Whether its machine's disk can take this copy and all that are under way, at so many times their size.
+    fn has_disk(&self, node: NodeId, size_bytes: f64, expansion: f64) -> bool {
+        let Replica { machine, room_bytes, .. } = self.replicas[&node];
+        let incoming_bytes = self.incoming_bytes.get(&machine).map_or(0.0, |bytes| bytes.max(0.0));
+        expansion * (incoming_bytes + size_bytes) < room_bytes
+    }
+
+    /// The same, for a copy that could as well wait. It would only add to the work of a node that is congested, and
+    /// must leave room to spare.
     pub fn welcomes(&self, node: NodeId, size_bytes: f64) -> bool {
-        self.has_room(node, size_bytes) && !self.survey.is_congested(node)
+        self.has_room(node, size_bytes) && self.has_disk(node, size_bytes, EXPANSION) && !self.survey.is_congested(node)
     }
 
     /// Whether a replica may be moved for the sake of balance, which never outweighs safety.

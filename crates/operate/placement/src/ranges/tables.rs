@@ -5,7 +5,7 @@
 //!
 //! Invariant: a table leaves the hot tier only for lack of room, so a quiet night moves nothing.
 
-use super::draft::{Draft, Piece};
+use super::draft::{Draft, EXPANSION, Piece};
 use crate::Config;
 use protocol::message::load::Tables;
 use protocol::{BUCKETS, HashMap, Key, KeyRange, NodeId, REPLICAS, Role, TableId, Tier, TierEdges, Topology};
@@ -154,7 +154,7 @@ impl Census {
         // One that is there keeps its place against a rival of about its merit.
         let bonus = |table| if edges.tier_of(table) == Tier::Hot { 4.0 } else { 1.0 };
         let cost = |table| size(now, table) / (heat(table).reads + 1.0) / bonus(table);
-        let (capacity, stores) = hot_capacity(draft, now.values().sum());
+        let (capacity, disk_bytes, stores) = hot_capacity(draft, now.values().sum());
         // Or a table that is outgrowing the tier would push out the small ones just before it leaves.
         let is_large = |table| size(now, table) > IDLE_SHARE * capacity;
         order.sort_by(|&one, &other| {
@@ -182,6 +182,8 @@ impl Census {
                 }
                 // Each change of an edge cuts every bucket, so tables that appear one by one go in batches.
                 Tier::Cold if self.is_sorting => false,
+                // Its size is that among the cold machines' large files.
+                Tier::Cold if all_bytes + EXPANSION * bytes > disk_bytes => false,
                 Tier::Cold => all_bytes + expected <= capacity && (is_small || is_earned),
             };
             if fits {
@@ -233,9 +235,9 @@ pub fn first_cold_table(topology: &Topology, tables: &[(TableId, u64)]) -> Optio
     fitting.last().map(|(table, _)| TableId(table.0 + 1))
 }
 
-/// How much one copy of the hot tables may take, and among how many stores that copy is divided. The tier takes no more than
-/// its share of much data, since it has all of the busy work besides.
-fn hot_capacity(draft: &Draft, all_bytes: f64) -> (f64, f64) {
+/// How much one copy of the hot tables may take, how much the disks alone would allow, and among how many stores that copy is
+/// divided. The tier takes no more than its share of much data, since it has all of the busy work besides.
+fn hot_capacity(draft: &Draft, all_bytes: f64) -> (f64, f64, f64) {
     // The stores of a machine share its disk.
     let (mut disks, mut stores) = (BTreeMap::<usize, (Tier, f64, f64)>::new(), 0.0);
     for replica in draft.replicas.values().filter(|replica| !replica.is_leaving) {
@@ -249,5 +251,6 @@ fn hot_capacity(draft: &Draft, all_bytes: f64) -> (f64, f64) {
     let disk_bytes =
         hot.iter().copied().fold(f64::INFINITY, f64::min) * hot.len().max(1) as f64 / REPLICAS as f64;
     let share = all_bytes * hot.len() as f64 / disks.len().max(1) as f64;
-    (share.max(draft.config.least_node_bytes as f64 * stores).min(DISK_SHARE * disk_bytes), stores)
+    let most_bytes = DISK_SHARE * disk_bytes;
+    (share.max(draft.config.least_node_bytes as f64 * stores).min(most_bytes), most_bytes, stores)
 }

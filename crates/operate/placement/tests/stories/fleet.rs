@@ -191,8 +191,8 @@ impl Fleet {
     pub fn machine_bytes(&self) -> BTreeMap<String, f64> {
         let mut machines = BTreeMap::new();
         for (keys, range) in self.topology().ranges.pieces().iter().filter(|_| !self.tables.is_empty()) {
-            for node in &range.replicas {
-                *machines.entry(self.topology().nodes[node].machine.clone()).or_default() +=
+            for node in range.all_replicas().filter(|node| !self.is_copying(*node, keys)) {
+                *machines.entry(self.topology().nodes[&node].machine.clone()).or_default() +=
                     self.table_bytes(keys);
             }
         }

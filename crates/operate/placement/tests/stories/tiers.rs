@@ -109,6 +109,34 @@ fn what_a_burst_has_moved_stays_while_a_sale_goes_on() {
     assert!(fleet.copied_bytes > copied, "it moves back once the sale has ended");
 }
 
+/// An index of that size once filled hot disks of 25 GB.
+#[test]
+fn a_busy_table_stays_cold_if_its_copy_could_fill_the_hot_disks() {
+    let mut fleet = Fleet::tiered(3, 8, 9);
+    fleet.disk_bytes = Some(24.0 * GB);
+    fill(&mut fleet, &[(0.03, 5.0), (0.001, 2.0), (1.0, 5.0), (45.0, 1.0), (5.4, 1.0)]);
+    fleet.reads_per_second = 150e3;
+    fleet.run(200);
+    assert_eq!(tiers(&fleet), "hhhcc");
+}
+
+#[test]
+fn the_stores_of_a_machine_are_given_no_more_than_their_one_disk_takes() {
+    let mut fleet = Fleet::tiered(3, 1, 6);
+    fill(&mut fleet, &[(0.01, 1.0), (30.0, 1.0)]);
+    fleet.disk_bytes = Some(20.0 * GB);
+    fleet.run(40);
+    let store = NodeSpec { tier: Tier::Cold, ..spec(Role::Storage, 9, 3) };
+    fleet.edit(|topology| {
+        (0..20).for_each(|_| _ = topology.add_node(store.clone()));
+        let leavers = topology.nodes.values_mut().filter(|it| ["m3", "m6"].contains(&&*it.machine));
+        leavers.filter(|it| it.role == Role::Storage).for_each(|it| it.draining = true);
+    });
+    fleet.run(100);
+    let machines = fleet.machine_bytes();
+    assert!(machines.values().all(|bytes| *bytes <= 20.0 * GB), "{machines:?}");
+}
+
 #[test]
 fn a_pause_in_a_load_does_not_make_its_table_hot() {
     let mut fleet = small_fleet(&[(0.1, 1.0), (30.0, 1.0), (0.0, 0.0)]);
