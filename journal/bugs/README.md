@@ -203,6 +203,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A failed COPY undid the statement before it](a-failed-copy-undid-the-statement-before.md)
 - [A failed export left its summary](a-failed-export-left-its-summary.md)
 - [A failed FETCH forgot what its cursor had read](a-failed-fetch-forgot-its-reads.md)
+- [A failed load kept the disks full](a-failed-load-kept-the-disks-full.md)
 - [A failed start logged no JSON](a-failed-start-logged-no-json.md)
 - [A failed statement stopped its transaction's clock](a-failed-statement-stopped-its-transactions-clock.md)
 - [A far journal never seemed awake](a-far-journal-never-seemed-awake.md)

@@ -77,7 +77,13 @@ impl<F: SortedFile> Arrivals<F> {
     }
 
     /// Answers for the pieces that have been written, and throws away the files that are no longer needed.
-    pub fn tick(&mut self, durable: Epoch, needs_room: bool, engine: &mut impl Engine, context: &mut Context) -> Time {
+    pub fn tick(
+        &mut self,
+        durable: Epoch,
+        needs_room: bool,
+        engine: &mut impl Engine,
+        context: &mut Context,
+    ) -> Time {
         let (mut wake, lifetime) = (Time::NEVER, if needs_room { LIFETIME_WITHOUT_ROOM } else { LIFETIME });
         self.files.retain(|id, (state, came)| {
             let expiry = *came + lifetime;

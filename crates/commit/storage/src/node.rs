@@ -189,7 +189,8 @@ impl<E: Engine> Storage<E> {
                 (is_congested, context.now + if is_congested { CONGESTION_POLL } else { usual });
         }
         let needs_room = self.room_bytes() == Some(0) && !self.backlog.iter().any(Pending::attaches);
-        let arrivals = self.arrivals.tick(self.flusher.durable.epoch, needs_room, &mut self.store.engine, context);
+        let arrivals =
+            self.arrivals.tick(self.flusher.durable.epoch, needs_room, &mut self.store.engine, context);
         let stream = self.follow_stream(context)?;
         let writes = stream.min(self.copy(context)?).min(arrivals);
         self.look_further_ahead()?;

@@ -293,7 +293,9 @@ impl<'a> Draft<'a> {
     /// The same, for a copy that could as well wait. It would only add to the work of a node that is congested, and
     /// must leave room to spare.
     pub fn welcomes(&self, node: NodeId, size_bytes: f64) -> bool {
-        self.has_room(node, size_bytes) && self.has_disk(node, size_bytes, EXPANSION) && !self.survey.is_congested(node)
+        self.has_room(node, size_bytes)
+            && self.has_disk(node, size_bytes, EXPANSION)
+            && !self.survey.is_congested(node)
     }
 
     /// Whether a replica may be moved for the sake of balance, which never outweighs safety.
