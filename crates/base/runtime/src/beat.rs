@@ -90,7 +90,7 @@ impl Beats {
     pub fn of_node(gap: Duration, Gaps { free, .. }: Gaps) -> Beats {
         Beats {
             requests: gap.max(free / 8),
-            reads: gap.max(free / 2),
+            reads: gap.max(free),
             paced: gap / 2,
             stream: gap / 2,
             round: None,

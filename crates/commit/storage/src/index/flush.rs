@@ -203,7 +203,7 @@ impl<S: Send + Sync + 'static> Index<S> {
         let before = self.base().clone();
         self.set_base(snapshot);
         self.flushes.past.push_back((Arc::new(history), [before, self.base().clone()]));
-        self.log.release(self.flushed);
+        self.log.release(self.flushed, self.flushes.buffer_bytes);
         self.growth.note_flush_ended();
         Ok(true)
     }

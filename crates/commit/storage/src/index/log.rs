@@ -26,17 +26,22 @@ pub struct WriteLog {
     first: u64,
     open: Vec<u8>,
     newest_in_open: Stamp,
+    /// The chunks of the last flush, to be filled again. The allocator would give them back to the system before the next
+    /// are needed, and in a virtual machine a fresh page costs as much as the rows that fill it.
+    spare: Vec<Vec<u8>>,
 }
 
 impl WriteLog {
     pub fn new() -> WriteLog {
-        WriteLog { closed: VecDeque::new(), first: 1, open: Vec::new(), newest_in_open: Stamp::default() }
+        let (closed, open, newest_in_open, spare) = Default::default();
+        WriteLog { closed, first: 1, open, newest_in_open, spare }
     }
 
     #[inline]
     pub fn append(&mut self, entry: Entry) -> Link {
         if self.open.len() + entry.size_bytes() > CHUNK_BYTES {
             self.close(Bytes::new());
+            self.open = self.spare.pop().unwrap_or_default();
             self.open.reserve_exact(CHUNK_BYTES.max(entry.size_bytes()));
         }
         let link = Link((self.first + self.closed.len() as u64) << OFFSET_BITS | self.open.len() as u64);
@@ -77,9 +82,17 @@ impl WriteLog {
         self.closed.iter().cloned().collect()
     }
 
-    /// Frees the chunks that have nothing later than `flushed`.
-    pub fn release(&mut self, flushed: Stamp) {
-        self.closed.iter_mut().filter(|it| it.newest <= flushed).for_each(|it| *it = Chunk::default());
+    /// Frees the chunks that have nothing later than `flushed`, but for up to `spare_bytes` of them.
+    pub fn release(&mut self, flushed: Stamp, spare_bytes: usize) {
+        let released = self.closed.iter_mut().filter(|it| it.newest <= flushed).map(std::mem::take);
+        self.spare.clear();
+        for entries in released.filter_map(|chunk| chunk.entries.try_into_mut().ok()) {
+            let mut room = Vec::from(entries);
+            if room.capacity() == CHUNK_BYTES && self.spare.len() < spare_bytes / CHUNK_BYTES {
+                room.clear();
+                self.spare.push(room);
+            }
+        }
         while self.closed.pop_front_if(|chunk| chunk.entries.is_empty()).is_some() {
             self.first += 1;
         }

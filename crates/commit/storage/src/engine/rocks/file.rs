@@ -13,6 +13,12 @@ use std::io::{Read, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
+/// A file's rows are narrow if those that it is given first take less than this each, with their keys.
+const NARROW_BYTES: usize = 40;
+/// A block of narrow rows shows by itself what they have in common. A dictionary, which is seldom in the processor's
+/// cache, would only slow its readers.
+const NARROW_COMPRESSION: &str = "bottommost_compression_opts={enabled=true;level=1;max_dict_bytes=0;zstd_max_train_bytes=0}";
+
 self_cell::self_cell! {
     struct Writer {
         owner: Options,
@@ -83,6 +89,11 @@ impl RocksFile {
 
 impl SortedFile for RocksFile {
     fn append(&mut self, rows: &[(Key, Bytes)]) -> Result<()> {
+        let bytes = || rows.iter().map(|(key, row)| key.len() + row.len()).sum::<usize>();
+        if !self.short.is_open && bytes() < rows.len() * NARROW_BYTES {
+            let options = self.short.writer.borrow_owner().clone().get_options_from_string(NARROW_COMPRESSION)?;
+            self.short.writer = writer(options);
+        }
         for (key, row) in rows {
             if long::is_long(row) {
                 self.long.put(key, row)?;
@@ -163,9 +174,13 @@ pub(super) fn long_table_beside(first: &Path) -> PathBuf {
     first.with_extension("long.sst")
 }
 
+fn writer(options: Options) -> Writer {
+    Writer::new(options, |options| SstFileWriter::create(options))
+}
+
 impl Table {
     pub fn new(path: PathBuf, options: Options) -> Table {
-        Table { path, writer: Writer::new(options, |options| SstFileWriter::create(options)), is_open: false }
+        Table { path, writer: writer(options), is_open: false }
     }
 
     fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
