@@ -472,6 +472,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A rename took no right from an open transaction](a-rename-took-no-right-away.md)
 - [A renamed column took no right away](a-renamed-column-took-no-right-away.md)
 - [A renewed function fails a check that casts](a-renewed-function-fails-a-check-that-casts.md)
+- [A repair did not end while loads went on](a-copy-is-outrun-by-the-holes-that-loads-make.md)
 - [A repair never ended beside slow disks](a-repair-never-ended-beside-slow-disks.md)
 - [A repair stepped over a sound file between two bad ones](a-repair-stepped-over-a-sound-file.md)
 - [A repair waited for a store that was off for maintenance](a-repair-waited-for-a-joiner-under-maintenance.md)

@@ -17,7 +17,8 @@ use std::path::{Path, PathBuf};
 const NARROW_BYTES: usize = 40;
 /// A block of narrow rows shows by itself what they have in common. A dictionary, which is seldom in the processor's
 /// cache, would only slow its readers.
-const NARROW_COMPRESSION: &str = "bottommost_compression_opts={enabled=true;level=1;max_dict_bytes=0;zstd_max_train_bytes=0}";
+const NARROW_COMPRESSION: &str =
+    "bottommost_compression_opts={enabled=true;level=1;max_dict_bytes=0;zstd_max_train_bytes=0}";
 
 self_cell::self_cell! {
     struct Writer {
@@ -91,7 +92,8 @@ impl SortedFile for RocksFile {
     fn append(&mut self, rows: &[(Key, Bytes)]) -> Result<()> {
         let bytes = || rows.iter().map(|(key, row)| key.len() + row.len()).sum::<usize>();
         if !self.short.is_open && bytes() < rows.len() * NARROW_BYTES {
-            let options = self.short.writer.borrow_owner().clone().get_options_from_string(NARROW_COMPRESSION)?;
+            let options =
+                self.short.writer.borrow_owner().clone().get_options_from_string(NARROW_COMPRESSION)?;
             self.short.writer = writer(options);
         }
         for (key, row) in rows {
