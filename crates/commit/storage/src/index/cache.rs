@@ -117,7 +117,7 @@ impl<S: Snapshot + Send + Sync + 'static> Index<S> {
     ) -> Result<()> {
         self.cache.is_short_of_time = pace.is_short_of_time;
         // A large epoch needs that memory for itself.
-        self.cache_bytes = self.own_cache_bytes + engine.spare_bytes().saturating_sub(self.unflushed_bytes());
+        self.cache_bytes = self.own_cache_bytes + engine.spare_bytes().saturating_sub(self.expected_bytes());
         for (base_number, receiver) in std::mem::take(&mut self.cache.fills) {
             match receiver.try_recv() {
                 // After a flush, the tree may have let go of writes that those rows lack.

@@ -28,6 +28,8 @@ pub struct Flushes<S> {
     wipes: usize,
     /// Of all writes that are not flushed.
     unflushed_bytes: usize,
+    /// Of the last flush that has ended.
+    last_bytes: usize,
     /// The flush that is under way, with its bytes.
     running: Option<(Receiver<Result<History>>, usize)>,
     /// Attached files are on their way into the engine. No flush runs meanwhile.
@@ -49,6 +51,7 @@ impl<S> Flushes<S> {
             wipes,
             unflushed_bytes,
             running,
+            last_bytes: 0,
             ingesting: None,
             past,
             scratch,
@@ -113,6 +116,11 @@ impl<S> Index<S> {
 
     pub(super) fn unflushed_bytes(&self) -> usize {
         self.flushes.unflushed_bytes
+    }
+
+    /// What the next flush may come to. One large epoch is as a rule followed by another.
+    pub(super) fn expected_bytes(&self) -> usize {
+        self.flushes.unflushed_bytes.max(self.flushes.last_bytes)
     }
 
     /// How many snapshots of the engine it keeps.
@@ -199,6 +207,7 @@ impl<S: Send + Sync + 'static> Index<S> {
         };
         let snapshot = engine.commit()?;
         self.flushes.unflushed_bytes -= bytes;
+        self.flushes.last_bytes = *bytes;
         (self.flushed, self.flushes.running) = (history.through, None);
         let before = self.base().clone();
         self.set_base(snapshot);
