@@ -171,6 +171,8 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 ## Storage
 
 - [A cache at the gateway](a-cache-at-the-gateway.md): the most read tables, kept current by the stream
+- [Hot parts in the cache](hot-parts-in-the-cache.md): one bucket of a huge table, found by the misses that repeat
+- [A stale profile cost a fifth](a-stale-profile-cost-a-fifth.md): the cost of the fixes after 0.5.0, and why the gateway got no cheaper
 - [Old versions](versions-as-snapshots.md): RocksDB's snapshots, behind an ordered cache
 - [One index in memory](one-index-in-memory.md): what replaced those, and RocksDB's write buffer
 - [The last copy](the-last-copy.md): what a replica does with damaged files, and when it may delete them

@@ -40,6 +40,8 @@ Only the last was built.
 
 ## Which tables
 
+The cache has since come to follow [hot parts](hot-parts-in-the-cache.md) of other tables too.
+
 Following a table costs its whole stream, at every gateway that does so. So all gateways together may be sent 250,000 changes a second, and a table that is written much more
 often than one gateway reads it is not followed. With 45 gateways that leaves the small tables that seldom change. It also leaves out the hot event's counter at the on-sale's target rate.
 
