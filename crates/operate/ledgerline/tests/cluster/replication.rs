@@ -78,8 +78,8 @@ fn a_subscriber_ends_equal_after_transactions_that_are_awkward_to_publish() {
     let steps = [
         "INSERT INTO fans SELECT n, 'fan ' || n, 'calm', ARRAY['a,b', NULL], now(), '{\"a\": [1]}' FROM generate_series(1, 9) n",
         "UPDATE fans SET credit = credit + 1.5",
-        // No order of plain updates gets the subscriber's unique index from one state to the other.
-        "UPDATE fans SET name = CASE id WHEN 1 THEN 'fan 2' ELSE 'fan 1' END WHERE id <= 2",
+        // The two rows' last states alone would not get the subscriber's unique index from one state to the other.
+        "UPDATE fans SET name = NULL WHERE id = 1; UPDATE fans SET name = 'fan 1' WHERE id = 2; UPDATE fans SET name = 'fan 2' WHERE id = 1",
         "UPDATE fans SET id = id + 1",
         "DELETE FROM fans WHERE id = 5; INSERT INTO fans (id, name) VALUES (0, 'fan 4'), (99, 'gone'); DELETE FROM fans WHERE id = 99",
         "UPDATE fans SET name = repeat('long ', 400), details = to_jsonb(repeat('x', 300000)) WHERE id = 3",
@@ -99,6 +99,10 @@ fn a_subscriber_ends_equal_after_transactions_that_are_awkward_to_publish() {
             query(sides[1], step);
         }
         await_same_rows(sides, &["fans", "notes", "archive"]);
+    }
+    let swap = "UPDATE fans SET name = CASE name WHEN 'fan 6' THEN 'fan 7' ELSE 'fan 6' END WHERE name IN ('fan 6', 'fan 7')";
+    for url in sides {
+        assert!(retrying(&mut psql(url, swap)).unwrap_err().contains("23505"));
     }
     query(sides[1], "ALTER SUBSCRIPTION shop SET (binary = true)");
     for change in ["ALTER TYPE mood ADD VALUE 'wild'", "ALTER TABLE fans ADD shoe int, DROP tags"] {
