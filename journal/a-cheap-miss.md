@@ -96,4 +96,5 @@ A delta still reads its row on all three replicas. With the rows in the tree, th
 
 - `the_last_level_is_written_again_only_for_a_third_of_its_size` failed at first, which is how the setting was found.
 - Seed 671698468 of `loads` took another path, and made no progress: see [the copy that loads outran](bugs/a-copy-is-outrun-by-the-holes-that-loads-make.md).
-- `a_store_keeps_to_its_memory_during_a_load` allows 421 MB. It had peaks of 423 and 563 while the tree kept the block cache's memory beside a large epoch, which it now gives up.
+- `a_store_keeps_to_its_memory_during_a_load` allows about 420 MB, and the old code had peaks of 359 to 366 in four runs. It failed with 423 and 563 while the tree kept the block cache's memory beside a large epoch.
+  With that given up during such an epoch it had 427, 392, 398 and 394. Given up between two of them as well, it has 393 and 369.
