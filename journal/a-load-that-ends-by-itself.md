@@ -38,6 +38,10 @@ Placement makes a table hot once it has stopped growing, and remembers growth fo
 That move was also the likely cause of the tail. In a rehearsal with 179 million orders, one cold machine wrote 36 GB for its 19, and one of its stores took a core and a half for 100 s after the others had ended.
 A range that leaves a store is deleted there, which sets off a wide compaction. Files that come meanwhile land in level 0, and set off the next. So a store now deletes nothing when it drops a range without rows.
 
+## On real machines
+
+The same rehearsal, with four gateways' machines building too, took 125 s in place of 240, and all sixteen parts ended within a second or so. That is one run each, with all the changes above together.
+
 ## On loopback
 
 Each is one run of a build with little optimization, on fifteen hosts that shared 24 busy cores. Three were hot and nine cold, with two stores each, and ten parts had a thread each.

@@ -20,7 +20,8 @@ Moving only off stores that are congested was considered and not built. It would
 ## An index filled the hot disks
 
 In a rehearsal with 179 million orders, the index of accounts had been busy for long enough to earn the hot tier, and its 5.4 GB fitted the 12 that the tier allows. The move waited for a repair, and then filled three disks of 25 GB.
-The first guess was a wrong measurement of the orders, and the topology showed that those had stayed cold. A hot machine borrowed 5 GB, logged that its engine had refused lent files, and copied 8 GB more by pages, which a small store hardly compresses. That does not account for all of the 21 GB that it then held.
-Placement then moved ranges off the full disks, and filled cold ones, because each store was given as much as its whole machine had room for.
+The first guess was a wrong measurement of the orders, and the topology showed that those had stayed cold. A hot machine borrowed 5 GB, and also copied 8 GB by pages, which a small store hardly compresses.
+Why it did both is not known. The second guess was that its engine had refused the lent files, but the logs have only four refusals, and two ranges whose changes no peer remembered.
+Placement then evened out sizes for minutes, beside an audit whose snapshot probably kept what each move had deleted. The hot disks ran out, and so did the cold ones that ranges fled to. Each store was given as much as its whole machine had room for.
 
 A table now counts three times when it is to enter the hot disks, and so does any copy that can wait. All copies to a machine's stores count against its one disk.
