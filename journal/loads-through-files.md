@@ -92,7 +92,7 @@ Once, on real processes, a load of 100 MB ran beside two continuous backups, of 
 
 1. **Several gateways cannot share a load,** so `import` and `bench load` take the old route above 32 GB, and one gateway scans for an index. That needs the spool in the cluster, or closed tables.
 2. **A load into a table with rows still copies the table,** and is refused above 16 GB.
-3. Each load leaves up to 256 files in a store, and an idle store never merges them. Thousands of loads could use up its descriptors.
+3. Each load leaves up to 256 files in a store, and an idle store never merges them. It [closes those that it does not use](bugs/a-few-loads-used-up-the-open-files.md), once they near its limit on open files.
 4. A restore attaches each file by itself, at one or two flushes each, which is most of the cost at 0.3 GB. A load attaches sixteen at once.
 5. The sale beside a load has not been measured on an optimized build, nor with stores of gigabytes. Such a store may compact for longer than the 3 s that an attachment waits, and the files then miss the last level.
 

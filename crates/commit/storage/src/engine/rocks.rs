@@ -13,6 +13,7 @@ mod lending;
 mod long;
 mod manifest;
 mod merging;
+mod open_files;
 mod pool;
 mod reused;
 mod saved;
@@ -236,6 +237,7 @@ impl Rocks {
         manifest::check(&self.directory)?;
         self.rescue_unlisted_files(options)?;
         let families = self.stored_families(options);
+        let options = &open_files::bounded(options, &self.directory);
         self.database = Some(Arc::new(DB::open_cf_with_opts(options, &self.directory, families)?));
         manifest::note_end(&self.directory)
     }
@@ -295,6 +297,7 @@ impl Rocks {
     /// Beyond that, most of the store is cold and is read from the disk. The last level, which has nine tenths
     /// of it, is then worth a slower compression.
     fn adapt_to_size(&mut self) -> Result<()> {
+        open_files::review(self.database())?;
         let stored_bytes = self.property(properties::LIVE_SST_FILES_SIZE)?;
         if !self.is_large && stored_bytes > 4 * self.memory_bytes {
             tracing::info!("the store has outgrown its memory, so its oldest rows will be compressed harder");

@@ -189,6 +189,13 @@ extern "C" void ledgerline_resize_cache(DB** database, size_t bytes) {
   (*database)->GetOptions().table_factory->GetOptions<BlockBasedTableOptions>()->block_cache->SetCapacity(bytes);
 }
 
+extern "C" void ledgerline_bound_open_files(DB** database, int files) {
+  if ((*database)->GetDBOptions().max_open_files != files) {
+    // It holds even if the file of options cannot be written.
+    (*database)->SetDBOptions({{"max_open_files", std::to_string(files)}}).PermitUncheckedError();
+  }
+}
+
 extern "C" char* ledgerline_merge(DB** database, const char* const* names, size_t count) {
   Status status = (*database)->CompactFiles(CompactionOptions(), std::vector<std::string>(names, names + count), 0);
   return status.IsCorruption() || status.IsIOError() ? strdup(status.ToString().c_str()) : nullptr;

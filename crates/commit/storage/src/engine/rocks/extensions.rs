@@ -30,6 +30,7 @@ unsafe extern "C" {
     /// Returns what it was before.
     safe fn ledgerline_bypass_cache(is_bypassed: bool) -> bool;
     fn ledgerline_resize_cache(database: *mut librocksdb_sys::rocksdb_t, bytes: usize);
+    fn ledgerline_bound_open_files(database: *mut librocksdb_sys::rocksdb_t, files: std::ffi::c_int);
     /// What the calling thread has had the disk read.
     #[link_name = "ledgerline_sectors_read_by_thread"]
     pub safe fn sectors_read_by_thread() -> u64;
@@ -69,6 +70,11 @@ pub fn past_the_cache<T>(read: impl FnOnce() -> T) -> T {
 pub fn resize_cache(database: &DB, bytes: usize) {
     // SAFETY: the store outlives the call, and every store has a block cache.
     unsafe { ledgerline_resize_cache(database.as_raw_ptr(), bytes) }
+}
+
+pub fn bound_open_files(database: &DB, files: i32) {
+    // SAFETY: the store outlives the call.
+    unsafe { ledgerline_bound_open_files(database.as_raw_ptr(), files) }
 }
 
 fn c_path(path: &Path) -> CString {
