@@ -2,7 +2,7 @@
 
 **The problem.** During [the sale over 3 TB](the-sale-over-three-terabytes.md), placement moved hot ranges all the time, and stores copied 38 MB a second. Each copy arrives with a cold cache.
 **The decision.** Beside readers, a move that only tidies waits in proportion to its size, and a move for load may cost no more than the reads that call for it.
-**The number.** In placement's model, a sliver that a burst has displaced stays through the sale, and 21 late stores of 48 move nothing. A hot event is spread as quickly as before.
+**The number.** In placement's model, a sliver that a burst has displaced stays through the sale, and 22 late stores of 48 move nothing. A hot event is spread as quickly as before.
 
 The counters of that sale say which moves they were: two `moves_for_merging` a second, and none for load. So the steady sale was undoing what the overloaded rounds before it had done.
 

@@ -168,7 +168,7 @@ fn congested_stores_are_given_repairs_and_no_other_copies() {
 fn a_sale_moves_nothing_because_many_stores_answer_late() {
     let mut fleet = selling(48, 3, 2.0 * GB);
     fleet.run(5);
-    fleet.stalled = (0..7).flat_map(machines_of_trio).collect();
+    fleet.stalled = (0..11).flat_map(|trio| machines_of_trio(trio).into_iter().skip(1)).collect();
     fleet.run(40);
     assert_eq!(fleet.topology().version, 0, "{:?}", fleet.steps());
 }
