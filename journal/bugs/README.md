@@ -210,6 +210,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A fence took sound rows whose keys were long](a-fence-took-sound-rows-with-long-keys.md)
 - [A fence took the live rows around deleted ones](a-fence-took-the-rows-around-deleted-ones.md)
 - [A fetch was counted for another statement](a-fetch-was-counted-for-another-statement.md)
+- [A few loads used up the open files](a-few-loads-used-up-the-open-files.md)
 - [A few long rows made a read long](a-few-long-rows-made-a-read-long.md)
 - [A field of a whole row was not its column](a-field-of-a-row-was-not-its-column.md)
 - [A file that could not be opened cost its store](a-file-that-could-not-be-opened-cost-its-store.md)
