@@ -57,13 +57,13 @@ Keys are still whole in the tree. To strip what a block's keys share would save 
 |---|--:|--:|--:|--:|--:|
 | Before | 5.7 | 43, 51 | 4.0, 4.0 | 41, 51 | 62, 52 |
 | The dictionary is digested once, and not for each block | 5.7 | 36, 46 | 2.6, 3.3 | 34, 46 | 62, 64 |
-| And the iterator is reused | 5.7 | 35, 47 | 2.4, 3.1 | 33, 42 | 67, 44 |
+| And the iterator is reused. Not kept | 5.7 | 35, 47 | 2.4, 3.1 | 33, 42 | 67, 44 |
 | And blocks of 2 KB | 6.3 | 27, 33 | 2.9, 3.5 | 25, 29 | 41, 43 |
 | And pinned indexes and filters. Not kept | 6.3 | 29, 31 | 3.0, 2.8 | 29, 32 | 42, 41 |
 | Or indexes and filters in one piece, outside the cache. Not kept: their memory has no bound | 6.4 | 19, 23 | 1.2, 1.4 | 22, 25 | 36, 37 |
 | LZ4 in blocks of 2 KB, pinned. Not kept | 11.5 | 14, 15 | 2.1, 2.1 | 16, 12 | 28, 26 |
 
-Within one process, the reused iterator made a scan 7% slower, and 5 and 14% quicker, and under three flushes 14% slower, and 8 and 20% quicker. So its gain is about a twentieth. `HyperClockCache` changed nothing that we could see.
+Within one process, the reused iterator made a scan 7% slower, and 5 and 14% quicker, and under three flushes 14% slower, and 8 and 20% quicker. So its gain was about a twentieth. It [had no end](bugs/a-scan-walked-through-a-truncated-neighbour.md), and is now only [a patch](patches/a-reused-iterator.patch). The next table was measured with it. `HyperClockCache` changed nothing that we could see.
 
 **Wrong guess: that the benchmark's rows were like real ones.** With generated seats, small blocks and a digested dictionary gained nothing: 1,004 µs a commit against 990. Each of 512 files has its own dictionary, so its tables are never in the processor's cache, and a small block leans on them.
 These are four clusters at once, with stores of 64 MB and 10 million seats:

@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 /// A scan that begins with this many rows that fail its filters is left to storage, which remembers such stretches.
 const MOST_LEADING_FAILURES: usize = limits::KEYS_PER_TURN;
 
-/// What a version takes besides its row's bytes, with its share of the tree.
+/// What a version takes besides its row's bytes, with a short key and its share of the tree.
 pub const OVERHEAD_BYTES: usize = 160;
 
 #[derive(Default)]
@@ -64,8 +64,9 @@ fn check_remembered(snapshot: Epoch, since: Epoch) -> Result<(), Lack> {
     if snapshot >= since { Ok(()) } else { Err(Lack::Unsuitable) }
 }
 
-fn size_of_version(row: &Option<Row>) -> usize {
-    OVERHEAD_BYTES + row.as_ref().map_or(0, Row::len)
+/// A long key counts twice, since it is in the tree, and in the queue of what is to be trimmed.
+fn size_of_version(key: &[u8], row: Option<&[u8]>) -> usize {
+    OVERHEAD_BYTES + 2 * key.len().saturating_sub(size_of::<Key>()) + row.map_or(0, <[u8]>::len)
 }
 
 impl Part {
@@ -143,7 +144,7 @@ impl Part {
         assert!(!self.covered.overlaps(&keys), "{keys:?} overlaps {:?}", self.covered);
         for (key, row) in rows.into_iter().filter(|(key, _)| keys.contains(key)) {
             let row = Some(Row::from_slice(&row));
-            self.size_bytes += size_of_version(&row);
+            self.size_bytes += size_of_version(&key, row.as_deref());
             self.rows.insert(key, Versions { since: epoch, list: smallvec![(Epoch(0), row)] });
         }
         self.covered = self.covered.with(keys);
@@ -171,14 +172,14 @@ impl Part {
                 return false;
             }
         };
-        self.size_bytes += size_of_version(&row);
+        self.size_bytes += size_of_version(key, row.as_deref());
         let Some(Versions { list: versions, .. }) = versions else {
             let is_absent = row.is_none();
             self.rows.insert(key.into(), Versions { since: self.since, list: smallvec![(epoch, row)] });
             return is_absent;
         };
         if versions.last().is_some_and(|(last, _)| *last == epoch) {
-            self.size_bytes -= versions.pop().map_or(0, |(_, replaced)| size_of_version(&replaced));
+            self.size_bytes -= versions.pop().map_or(0, |(_, replaced)| size_of_version(key, replaced.as_deref()));
         }
         versions.push((epoch, row));
         true
@@ -191,7 +192,7 @@ impl Part {
         let later = versions.partition_point(|(written, _)| *written <= epoch);
         let has_row = versions[..later].last().is_some_and(|(_, row)| row.is_some());
         let forgotten = versions.drain(..later - usize::from(has_row));
-        self.size_bytes -= forgotten.map(|(_, row)| size_of_version(&row)).sum::<usize>();
+        self.size_bytes -= forgotten.map(|(_, row)| size_of_version(key, row.as_deref())).sum::<usize>();
         match versions.len() {
             0 => {
                 self.rows.remove(key);
@@ -257,6 +258,17 @@ mod tests {
             Err(_) => "?",
         };
         ["a", "b", "c", "d", "e"].map(show).join(" ")
+    }
+
+    #[test]
+    fn a_long_key_counts_for_as_long_as_it_is_kept() {
+        let (mut part, long) = (Part::default(), key(&"x".repeat(8000)));
+        part.cover(KeyRange::with_prefix(key("")), Vec::new(), Epoch(10));
+        part.apply(Epoch(20), &long, Operation::Put(b""));
+        assert!(part.size_bytes > 8000, "{} bytes", part.size_bytes);
+        part.apply(Epoch(30), &long, Operation::Delete);
+        part.trim(&long, Epoch(30));
+        assert_eq!(part.size_bytes, 0);
     }
 
     #[test]

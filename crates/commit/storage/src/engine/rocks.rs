@@ -15,7 +15,6 @@ mod manifest;
 mod merging;
 mod open_files;
 mod pool;
-mod reused;
 mod saved;
 mod scratch;
 mod unlisted;
@@ -36,7 +35,6 @@ use long::{Family, STAND_IN, Staged};
 use merging::Merging;
 use pool::Pool;
 use protocol::{Epoch, FileId, Key, KeyRange};
-use reused::ReusedIterator;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, ChecksumType, DBCompressionType, DEFAULT_COLUMN_FAMILY_NAME,
     DataBlockIndexType, ErrorKind, FlushOptions, IngestExternalFileOptions, LogLevel, Options, ReadOptions,
@@ -44,7 +42,7 @@ use rocksdb::{
 };
 use saved::Saved;
 use scratch::ScratchFile;
-use std::ops::ControlFlow::{self, Break, Continue};
+use std::ops::ControlFlow::{self, Break};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
@@ -109,9 +107,6 @@ pub struct Rocks {
     merging: Merging,
     disk_readers: Pool,
     waits: Arc<DiskWaits>,
-    iterator: Arc<ReusedIterator>,
-    /// How many it has made, which tells them apart.
-    snapshots: u64,
     /// Without them, jobs for the background are run at once.
     scanners: Option<Pool>,
     saved: Saved,
@@ -189,8 +184,6 @@ impl Rocks {
             merging: Merging::default(),
             disk_readers: Pool::new("disk reader", DISK_READERS, 0),
             waits: Arc::new(DiskWaits::new()),
-            iterator: Arc::default(),
-            snapshots: 0,
             scanners: None,
             files_begun: 0,
             has_damaged_file: false,
@@ -260,7 +253,6 @@ impl Rocks {
 
     fn close(&mut self) {
         self.staged = Staged::default();
-        self.iterator.discard();
         self.await_threads();
         self.saved.wait();
         if let Some(database) = self.database.take() {
@@ -504,13 +496,7 @@ impl Engine for Rocks {
     fn commit(&mut self) -> Result<RocksSnapshot> {
         std::mem::take(&mut self.staged).write(self.database(), &self.unlogged)?;
         let owned = Owned::new(self.database().clone(), |database| database.snapshot());
-        self.snapshots += 1;
-        Ok(RocksSnapshot {
-            owned,
-            number: self.snapshots,
-            waits: self.waits.clone(),
-            iterator: self.iterator.clone(),
-        })
+        Ok(RocksSnapshot { owned, waits: self.waits.clone() })
     }
 
     fn batch_writer(&mut self) -> RocksWriter {
@@ -600,7 +586,6 @@ impl Engine for Rocks {
     fn is_congested(&mut self) -> Result<bool> {
         self.check_background()?;
         self.adapt_to_size()?;
-        self.iterator.discard();
         // Once it is behind, it waits for every flush, or `is_flushed` might never see them all done.
         let most_unflushed = if self.is_congested { 0 } else { WRITE_BUFFERS - 3 };
         let needs_compaction = self.property(properties::ESTIMATE_PENDING_COMPACTION_BYTES)?
@@ -761,9 +746,7 @@ self_cell::self_cell! {
 
 pub struct RocksSnapshot {
     owned: Owned,
-    number: u64,
     waits: Arc<DiskWaits>,
-    iterator: Arc<ReusedIterator>,
 }
 
 impl RocksSnapshot {
@@ -771,9 +754,20 @@ impl RocksSnapshot {
         self.owned.borrow_owner()
     }
 
-    /// Runs `read`, and tells it whether it must keep off the files.
-    fn read_with<T>(&self, effort: Effort, read: impl FnOnce(bool) -> T) -> T {
-        if effort == Effort::Memory { self.waits.watch(read) } else { read(false) }
+    fn read_with<T>(&self, effort: Effort, read: impl FnOnce(ReadOptions) -> T) -> T {
+        let mut options = ReadOptions::default();
+        if effort != Effort::Any {
+            options.set_max_skippable_internal_keys(MOST_SKIPPED_KEYS);
+        }
+        if effort != Effort::Memory {
+            return read(options);
+        }
+        self.waits.watch(|must_avoid_files| {
+            if must_avoid_files {
+                options.set_read_tier(ReadTier::BlockCache);
+            }
+            read(options)
+        })
     }
 
     fn long_value(&self, key: &[u8], effort: Effort) -> Result<rocksdb::DBPinnableSlice<'_>> {
@@ -789,19 +783,9 @@ impl RocksSnapshot {
         &self,
         keys: &KeyRange,
         walk: Walk,
-        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+        visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<()> {
-        let read = |must_avoid_files: bool| {
-            let is_short = walk.effort == Effort::Memory && !walk.bulk && !walk.checks_files;
-            let rest;
-            let keys = if is_short && !walk.reverse && !must_avoid_files {
-                let Continue(left) = self.iterator.walk(self, keys, &mut visit) else { return Ok(()) };
-                rest = left;
-                &rest
-            } else {
-                keys
-            };
-            let mut options = read_options(walk.effort, must_avoid_files);
+        let read = |mut options: ReadOptions| {
             options.fill_cache(!walk.bulk);
             let read = || walk_through(self.owned.borrow_dependent(), options, keys, walk.reverse, visit);
             if walk.checks_files { extensions::past_the_cache(read) } else { read() }
@@ -813,9 +797,8 @@ impl RocksSnapshot {
 
 impl Snapshot for RocksSnapshot {
     fn get_with(&self, key: &[u8], effort: Effort) -> Result<Option<Bytes>> {
-        let value = self.read_with(effort, |must_avoid_files| {
-            self.owned.borrow_dependent().get_pinned_opt(key, read_options(effort, must_avoid_files))
-        });
+        let value =
+            self.read_with(effort, |options| self.owned.borrow_dependent().get_pinned_opt(key, options));
         let value = match value.map_err(|error| Error::from(error).during(FailedRead::Key(key.into())))? {
             Some(value) if *value == *STAND_IN => Some(self.long_value(key, effort)?),
             short => short,
@@ -867,17 +850,6 @@ impl Snapshot for RocksSnapshot {
     ) -> Result<()> {
         self.walk(keys, walk, |key, value| visit(key, Some(value).filter(|value| *value != STAND_IN)))
     }
-}
-
-fn read_options(effort: Effort, must_avoid_files: bool) -> ReadOptions {
-    let mut options = ReadOptions::default();
-    if effort != Effort::Any {
-        options.set_max_skippable_internal_keys(MOST_SKIPPED_KEYS);
-    }
-    if must_avoid_files {
-        options.set_read_tier(ReadTier::BlockCache);
-    }
-    options
 }
 
 fn walk_through(
