@@ -581,6 +581,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [A session's advisory locks went by its statements and transactions](advisory-locks-follow-the-transaction.md)
 - [A setval in doubt was reported as not done](a-setval-in-doubt-was-reported-as-not-done.md)
 - [A shift under an exclusion constraint stopped a subscriber](a-shift-under-an-exclusion-constraint-stopped-a-subscriber.md)
+- [A short scan walked through the truncated table next to it](a-scan-walked-through-a-truncated-neighbour.md)
 - [A sick replica that still answered was never replaced](a-sick-replica-that-answers-is-never-replaced.md)
 - [A silent gateway passed for a user of a database](a-silent-gateway-passed-for-a-user.md)
 - [A slot had two consumers](a-slot-had-two-consumers.md)
@@ -1084,6 +1085,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [The first superuser's login lacked its defaults](a-login-lacked-its-defaults.md)
 - [The folded constants of checks stayed, and nobody was charged](folded-constants-stayed-uncharged.md)
 - [The gateway gave locks away as if they were hints](locks-are-given-away-as-hints.md)
+- [The gateway's cache did not count keys](the-gateways-cache-did-not-count-keys.md)
 - [The gateways reclaimed the work of `upgrade`](the-gateways-reclaimed-an-upgrades-work.md)
 - [The last copies of a range were erased for two bad bytes](the-last-copies-were-erased.md)
 - [The late commits lacked a table that was loaded across the backup's end](the-late-commits-lacked-a-loaded-table.md)

@@ -179,7 +179,8 @@ impl Part {
             return is_absent;
         };
         if versions.last().is_some_and(|(last, _)| *last == epoch) {
-            self.size_bytes -= versions.pop().map_or(0, |(_, replaced)| size_of_version(key, replaced.as_deref()));
+            self.size_bytes -=
+                versions.pop().map_or(0, |(_, replaced)| size_of_version(key, replaced.as_deref()));
         }
         versions.push((epoch, row));
         true
