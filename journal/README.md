@@ -181,6 +181,8 @@ Every *tester*, *developer* and *reader* on these pages is a language model, and
 - [Laggards stay out of the way](laggards-stay-out-of-the-way.md): a store that skips to the present, replays on another thread, and moves beside a slot
 - [A trial over terabytes](a-trial-over-terabytes.md): a starting state from nothing, why `verify` gave no verdict, and what the audit costs
 - [The sale over three terabytes](the-sale-over-three-terabytes.md): a quarter of the target, a load that needed an operator, and hot stores that were full
+- [Storage on real machines](storage-on-real-machines.md): its first profile on a fleet, the rehearsals, and 0.5.0 beside the fixes on 32 machines
+- [The second sale over three terabytes](the-second-sale-over-three-terabytes.md): where the time goes now, and what stands in the way of the target
 - [Lent tables](lent-tables.md): a new replica takes its peers' files as they are
 - [The row log](the-row-log.md): logical replication from storage, so that a slow consumer costs only disk
 - [Unknown is not empty](unknown-is-not-empty.md): why placement moved ranges for ever during a large load

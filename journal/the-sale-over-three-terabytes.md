@@ -42,10 +42,10 @@ Journals paused and a subscriber was frozen in all rounds but the last. The thir
 | 45,000 | 8 | | 43,093 | 449,423 | 78 / 204 | 169 | 134 | 2.9 / 29 |
 | [65,000](results/247-65000.json) | 8 | | 54,356 | 643,467 | 129 / 4,710 | 4,444 | 2,581 | 3.3 / 45 |
 | 90,000 | 8 | Cut short | 59,754 | 671,436 | 622 / 6,554 | 7,086 | 6,717 | 3.6 / 51 |
-| [**40,000**](../benchmarks/results/247-40000.json) | **120** | | **38,666** | **400,215** | 59 / **163** | 120 | 104 | 2.8 / 27 |
-| [40,000](../benchmarks/results/247-old-orders.json) | 15 | Each list opens an old order | 38,704 | 400,034 | 55 / 136 | 106 | 84 | 2.9 / 23 |
+| [**40,000**](results/247-40000.json) | **120** | | **38,666** | **400,215** | 59 / **163** | 120 | 104 | 2.8 / 27 |
+| [40,000](results/247-old-orders.json) | 15 | Each list opens an old order | 38,704 | 400,034 | 55 / 136 | 106 | 84 | 2.9 / 23 |
 | 10,000 | 10 | | 9,885 | 99,977 | 39 / 93 | 51 | 41 | 2.1 / 20 |
-| [30,000](../benchmarks/results/247-healing.json) | 150 | A cold machine is destroyed | 29,159 | 300,085 | 64 / 172 | 131 | 88 | 2.4 / 24 |
+| [30,000](results/247-healing.json) | 150 | A cold machine is destroyed | 29,159 | 300,085 | 64 / 172 | 131 | 88 | 2.4 / 24 |
 
 The median host withheld 1 to 4% of its time, and the worst 51 to 62%. The first round's latencies mean nothing, since it had 660,000 errors of 40001 and served few.
 All 13.9 million acknowledged commits were found. **Healing took 110 s** from the machine's end, no request failed meanwhile, and the longest gap between commits was 140 ms.
