@@ -31,7 +31,7 @@ use std::ops::RangeInclusive;
 const UNNOTICED_SHARE: f64 = 1.0 / 512.0;
 /// …but for no more than this many, since some clusters are never quiet.
 const MOST_DELAY: f64 = 30.0;
-/// A tier is being loaded if it has grown by this share in so many rounds.
+/// A tier is being loaded if it has grown by this share of one node's data in so many rounds. The last of a load goes to one trio.
 const LOADED_SHARE: f64 = 1.0 / 32.0;
 const LOADING_ROUNDS: usize = 10;
 
@@ -56,8 +56,10 @@ struct History {
     cool_rounds: HashMap<RangeId, u32>,
     /// For so many more rounds the tier counts as being read, since a sale may only have paused.
     read_rounds: u32,
-    /// Its nodes' mean size in the last rounds, without padding, oldest first.
-    mean_sizes: VecDeque<f64>,
+    /// The same for being loaded.
+    loaded_rounds: u32,
+    /// The size of all its ranges, in the last rounds that knew each, oldest first.
+    sizes: VecDeque<f64>,
 }
 
 /// An unbroken run of rounds in which a node has been hot.
@@ -75,19 +77,23 @@ impl History {
         let is_read = draft.mean_reads >= draft.config.least_excess_reads as f64;
         self.read_rounds =
             if is_read { draft.config.rounds_until_cool } else { self.read_rounds.saturating_sub(1) };
-        self.mean_sizes.drain(..self.mean_sizes.len().saturating_sub(LOADING_ROUNDS));
-        self.mean_sizes.push_back(draft.mean_size_bytes());
+        self.loaded_rounds = self.loaded_rounds.saturating_sub(1);
+        let Some(now) = draft.size_bytes() else { return };
+        if self.sizes.iter().any(|before| now - before > LOADED_SHARE * draft.mean_bulk) {
+            self.loaded_rounds = draft.config.rounds_until_cool;
+        }
+        self.sizes.drain(..self.sizes.len().saturating_sub(LOADING_ROUNDS));
+        self.sizes.push_back(now);
     }
 
-    fn is_being_loaded(&self, draft: &Draft) -> bool {
-        let now = draft.mean_size_bytes();
-        self.mean_sizes.iter().any(|before| now - before > LOADED_SHARE * draft.mean_bulk)
+    fn is_being_loaded(&self) -> bool {
+        self.loaded_rounds > 0
     }
 
     /// For how many rounds a reason must have lasted, before so many bytes are copied only to make things neat or even.
     fn rounds_until_tidied(&self, draft: &Draft, size_bytes: f64) -> u32 {
         let more = (size_bytes / draft.range_bytes / UNNOTICED_SHARE).min(MOST_DELAY) as u32;
-        draft.config.rounds_until_cool.saturating_mul(if self.read_rounds > 0 { 1 + more } else { 1 })
+        draft.config.rounds_until_cool.saturating_mul(if self.read_rounds > 0 || self.is_being_loaded() { 1 + more } else { 1 })
     }
 
     /// Reads come in bursts. If a lull made a node fit to be filled, each burst would empty it again.

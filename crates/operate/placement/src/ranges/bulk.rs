@@ -2,7 +2,7 @@
 //!
 //! Every move narrows the gap between two nodes by a margin, so balancing comes to an end.
 
-use super::draft::{Draft, bucket_ends, buckets};
+use super::draft::{Draft, Replica, bucket_ends, buckets};
 use super::{History, heat};
 use protocol::{Join, Key, NodeId};
 
@@ -68,23 +68,27 @@ pub fn even_out(draft: &mut Draft, history: &mut History) {
     let deviation = |node: &NodeId| (draft.replicas[node].bulk - mean).abs();
     let mut uneven = draft.fit_by(|replica| replica.bulk);
     uneven.retain(|node| deviation(node) > margin);
-    // One that has its share of the keys is then only behind with the load, and copies would keep it so.
-    if history.is_being_loaded(draft) {
-        let width = |index: &usize| {
-            buckets(&draft.pieces[*index].keys).len() + bucket_ends(&draft.pieces[*index].keys)
-        };
-        let keys_of = |node: &NodeId| draft.replicas[node].pieces.iter().map(width).sum::<usize>();
-        let all_keys: usize = draft.fit.iter().map(keys_of).sum();
-        uneven.retain(|node| {
-            draft.replicas[node].bulk > mean + 2.0 * margin || 2 * keys_of(node) * draft.fit.len() < all_keys
-        });
-    }
     let streak =
         |node: &NodeId| (*node, history.uneven_rounds.get(node).map_or(1, |rounds| rounds.saturating_add(1)));
     history.uneven_rounds = uneven.iter().map(streak).collect();
     // Compaction that is behind explains a modest difference for a while. It does not explain a new node.
     let has_lasted =
         |node: &NodeId| history.uneven_rounds[node] >= history.rounds_until_tidied(draft, deviation(node));
+    // A load explains any, since some stores are ahead with it and others behind. A range that moved from the first to the
+    // second would hold them up further, and bring all its rows that are yet to come.
+    if history.is_being_loaded() {
+        let width = |index: &usize| {
+            buckets(&draft.pieces[*index].keys).len() + bucket_ends(&draft.pieces[*index].keys)
+        };
+        let keys_of = |node: &NodeId| draft.replicas[node].pieces.iter().map(width).sum::<usize>();
+        let all_keys: usize = draft.fit.iter().map(keys_of).sum();
+        uneven.retain(|node| {
+            let Replica { bulk, room_bytes, .. } = draft.replicas[node];
+            let is_new = bulk < mean && 2 * keys_of(node) * draft.fit.len() < all_keys;
+            let is_filling_up = bulk > mean + 2.0 * margin && room_bytes < bulk / 2.0;
+            is_new || is_filling_up || has_lasted(node)
+        });
+    }
     if !uneven.iter().any(|node| deviation(node) > 2.0 * margin || has_lasted(node)) {
         return;
     }

@@ -175,9 +175,10 @@ impl<'a> Draft<'a> {
         self.replicas.iter().filter(move |(_, it)| is_own(it)).map(|(node, _)| *node)
     }
 
-    pub fn mean_size_bytes(&self) -> f64 {
-        let size_bytes: f64 = self.own_pieces().map(|index| self.pieces[index].size_bytes).sum();
-        size_bytes * REPLICAS as f64 / self.staying().count().max(1) as f64
+    /// Of one copy of the tier. `None` if no replica has told of some range.
+    pub fn size_bytes(&self) -> Option<f64> {
+        let pieces = self.own_pieces().map(|index| &self.pieces[index]);
+        pieces.map(|piece| (!piece.safe.is_empty()).then_some(piece.size_bytes)).sum()
     }
 
     /// Whether most nodes are congested, late or behind.

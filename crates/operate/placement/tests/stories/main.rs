@@ -133,6 +133,23 @@ fn a_trio_that_is_behind_with_a_load_is_given_no_ranges() {
     assert_eq!(fleet.copied_bytes, 0.0, "{:?}", fleet.steps());
 }
 
+/// Over 3 TB the quickest trios gave ranges to the slowest, which were then loaded with those too, and filled their disks.
+#[test]
+fn an_even_load_moves_nothing_although_some_trios_are_far_ahead_and_some_end_last() {
+    let mut fleet = Fleet::new(96, 4, 1);
+    fleet.disk_bytes = Some(12.0 * GB);
+    for second in 1..=200 {
+        let share = |seconds: f64| (f64::from(second) / seconds).min(1.0);
+        fleet.data_bytes = 270.0 * GB * share(80.0);
+        for (trio, seconds) in [(0, 45.0), (7, 45.0), (12, 190.0), (20, 190.0)] {
+            fleet.bloat.extend(machines_of_trio(trio).map(|it| (it, share(seconds) / share(80.0))));
+        }
+        fleet.run(1);
+    }
+    fleet.run(100);
+    assert_eq!(fleet.copied_bytes, 0.0, "{:?}", fleet.steps());
+}
+
 #[test]
 fn a_sale_on_a_large_history_moves_only_its_hot_keys() {
     let mut fleet = Fleet::new(27, 4, 1);
