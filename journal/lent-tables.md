@@ -46,6 +46,6 @@ A simulated store was still copying after 39 s. It had taken 740 loans of 41 byt
 ## The lenders' limit
 
 Over 3 TB, healing took 110 s, and 90 are promised. By the stores' processor time, most of the copying took the 45 s that four lenders need at 96 MiB a second, and a tail of 35 s followed. The samples that would explain the tail are gone.
-The default is now 192 MiB, and a lender halves it while it has clients and is short of time. So the old pace is the floor, and a machine with time to spare sends as fast as its disk reads. That has not run on real machines.
+The default is now 192 MiB, and a lender halves it while it has clients and is short of time. So the old pace is the floor, and a machine with time to spare sends as fast as its disk reads. Over 3 TB, healing then took 106 s, in a cluster that [was moving much else](moves-that-pay.md#an-even-load-was-evened-out). So the promise is still missed at that size.
 
 A rehearsal at the old limit healed in 88 s. Both lenders' machines sent a steady 210 MB a second for 42 s. Then one or two ranges came by pages for 15 s more, at 30 MB a second, since a range's pages are asked for one after another. Why they were not lent is not known.

@@ -28,7 +28,7 @@ A table now counts three times when it is to enter the hot disks, and so does an
 
 ## An even load was evened out
 
-The second load of 3 TB took 287 s. Most stores had their files after 155 s, but placement moved about 160 GB for size meanwhile and 387 GB in all, and disks filled. The rule above had two holes, as the samples show:
+The second load of 3 TB took 287 s. Most stores had their files after 155 s, but placement moved about 160 GB for size meanwhile and 435 GB in all, and disks filled. The rule above had two holes, as the samples show:
 
 1. **It let a quick store count as too full.** After 35 s, a few ranges went from the trios that were ahead to those that were behind. A range that moves then also brings its rows that are yet to come, so the slowest trios got the most files, and the quickest ended up short.
 2. **It took the load for over while the last trios were still loading,** since the tier as a whole no longer grew by a thirty-second. About 180 moves began within seconds, some of them to those trios.
