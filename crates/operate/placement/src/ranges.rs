@@ -93,7 +93,11 @@ impl History {
     /// For how many rounds a reason must have lasted, before so many bytes are copied only to make things neat or even.
     fn rounds_until_tidied(&self, draft: &Draft, size_bytes: f64) -> u32 {
         let more = (size_bytes / draft.range_bytes / UNNOTICED_SHARE).min(MOST_DELAY) as u32;
-        draft.config.rounds_until_cool.saturating_mul(if self.read_rounds > 0 || self.is_being_loaded() { 1 + more } else { 1 })
+        draft.config.rounds_until_cool.saturating_mul(if self.read_rounds > 0 || self.is_being_loaded() {
+            1 + more
+        } else {
+            1
+        })
     }
 
     /// Reads come in bursts. If a lull made a node fit to be filled, each burst would empty it again.
