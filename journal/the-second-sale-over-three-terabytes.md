@@ -16,7 +16,7 @@ That gave 57 gateways, 18 hot machines with eight stores each, and 129 cold ones
 
 It took 287 s, where it had taken 728, and the cluster opened by itself. But it was not clean.
 
-- **Placement moved 172 GB to even out sizes while the load ran.** That filled the disks of one trio, whose stores crashed and restarted until other moves had made room. [It never stopped](moves-that-pay.md), and had moved 435 GB by the end of the last sale.
+- **Placement moved 172 GB to even out sizes while the load ran.** That filled the disks of one trio, whose stores crashed and restarted until other moves had made room. It had moved 435 GB by the end of the last sale. [The moves during a load have since been mended](moves-that-pay.md), in placement's model only. Those during the sales are not traced.
 - **One of the 204 parts ended with an error,** since those disks were full, and others did its work. Our script took that for the trial's end, so we started its next step by hand, 55 s later. Nobody touched the cluster.
 
 The rehearsals had three cold trios, and showed neither.
@@ -82,7 +82,8 @@ The mean waits were 14.4 ms for a lookup, 12.0 for a lock, 9.7 for a snapshot an
 The hot stores no longer do. At the target they took 39 of their machines' 144 cores.
 
 1. **Admission held back a cluster that was half idle.** At the target, 672,000 transactions a second waited to be let in, against 2,000 at 80,000. That wait and the snapshot's together took 117 ms, where a lookup took 21 and a verdict 25. The readers' gateways were under half busy, and the buyers' 70%.
-   It began in the first two seconds. Our guess is [the rule that a full range halves a thread's limiters](five-rules-for-overload.md): stores were congested for 1.3 s in each second, which is one or two of 402, and among so many ranges some are always full. No metric tells that cause from a long run queue, so it is not shown.
+   It began in the first two seconds. Our guess is [the rule that a full range halves a thread's limiters](five-rules-for-overload.md): stores were congested for 1.3 s in each second, which is one or two of 402, and among so many ranges some are always full. No metric tells that cause from a long run queue.
+   The simulator then showed that the rule can do this, and [it was changed](bugs/one-full-range-held-everybody-back.md). **That has not run on many machines.**
 2. **The contested seats.** At the target 33,000 requests a second queued for a row, for 456 ms each. At 100,000 it was 7,000, for 33 ms. [Each pair is held for more than a second in each second](the-hold-of-a-seat.md) once a commit takes this long, and the waiters then take every connection.
 3. **Placement's moves.** They copied 600 MB a second all through the sales, kept the busiest cold machines 80 to 92% busy, and filled disks. Eighteen stores were removed during the trial, of which we had frozen one and destroyed two.
 4. **The hosts.** Four bare echoes alone took 72 ms at the p99, and 92 during the sale at the target. On such a day no design holds 100 ms.

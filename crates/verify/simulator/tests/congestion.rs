@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures_util::future::{join, join_all, select};
 use protocol::row::Columns;
 use protocol::{ClusterVersion, Key, Node, NodeId, Role, TableId};
-use simulator::Cluster;
+use simulator::{Cluster, Disturbance, Effect};
 use std::cell::Cell;
 use std::time::Duration;
 use transaction::admission::Class;
@@ -126,6 +126,46 @@ fn one_congested_replica_holds_nobody_back() {
         browse(&mut cluster, &threads, 100, 2 * SECOND).reads_per_second
     });
     assert!(served[1] > 0.85 * served[0], "{served:?}");
+}
+
+#[test]
+fn a_range_that_is_full_for_its_few_readers_holds_no_others_back() {
+    let served = [Duration::ZERO, Duration::from_millis(20)].map(|cost| {
+        let mut cluster = Cluster::start_wide(|_| {});
+        let (threads, clock) = ([cluster.add_gateway()], cluster.clock());
+        slow_down(&mut cluster, &replicas(&threads[0], LAST), cost);
+        let (end, reads, first) = (clock.now() + 3 * SECOND, Cell::new(0), begin(&threads[0], Class::Reader));
+        cluster.block_on(first.snapshot()).unwrap();
+        // As in a wide cluster, a read keeps its permit for a third of the limiter's period.
+        let (from, to) = (vec![first.id().gateway], Vec::from_iter(cluster.topology().nodes.keys().copied()));
+        let effect = Effect::Slow { by: Duration::from_millis(15) };
+        cluster.world.network.disturb(Disturbance { from, to, effect, until: end });
+        let client = async |number| {
+            let bucket = if number % 50 == 0 { LAST } else { FIRST };
+            while clock.now() < end {
+                let is_served = read(&threads[0], key(bucket, number)).await.is_ok();
+                reads.set(reads.get() + u32::from(is_served && bucket == FIRST));
+            }
+        };
+        cluster.block_on(join_all((0..1_000).map(client)));
+        f64::from(reads.get())
+    });
+    assert!(served[1] > 0.85 * served[0], "{served:?}");
+}
+
+#[test]
+fn a_range_that_stays_full_slows_admission() {
+    let mut cluster = Cluster::start_wide(|_| {});
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    slow_down(&mut cluster, &replicas(&database, LAST), Duration::from_millis(2));
+    // A tenth of 25,000 reads a second is more than the 1,500 that the range can serve.
+    let fan = async |number| {
+        clock.sleep(Duration::from_micros(40) * number).await;
+        read(&database, key(if number % 10 == 0 { LAST } else { FIRST }, number)).await
+    };
+    cluster.block_on(join_all((0..100_000).map(fan)));
+    let waits = total(&[database], "gateway_admission_waits_total");
+    assert!(waits > 50_000, "only {waits} readers were held back");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What the state of storage means for the thread's new transactions.
 //!
-//! A range is *full* if its replica says that it is congested, and no other has more time. Then the thread starts less. One
-//! slow replica holds nobody back, since lookups go around it.
+//! A range is *full* if its replica says that it is congested, and no other has more time. The thread starts less once such
+//! ranges have a fair share of its lookups. One slow replica holds nobody back, since lookups go around it.
 //!
 //! A range is *lost* if all its replicas are silent while other stores answer. The transactions that wait for it are
 //! *stranded*. They load nobody, so they take nobody's place.
@@ -13,6 +13,10 @@ use crate::read::homes::Lane;
 use protocol::{HashMap, HashSet, NodeId, RangeSpec, Time, Topology, timing};
 use std::rc::Rc;
 use std::time::Duration;
+
+/// Full ranges count once they owe one in so many of the thread's answers. Among hundreds of ranges, some are always full for a
+/// moment. One that stays full gets there as its queue grows.
+const ANSWERS_PER_FULL: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Congestion {
@@ -100,15 +104,21 @@ impl Reads {
         self.congestion.stranded = stranded;
     }
 
+    fn are_full_ranges_in_the_way(&self) -> bool {
+        let of_full = self.congestion.shared_until.keys().filter_map(|node| self.under_way.get(node));
+        ANSWERS_PER_FULL * of_full.sum::<usize>() >= self.under_way.values().sum()
+    }
+
     /// The writers' lane has readers too, so whatever concerns it concerns both classes.
     pub fn advise(&mut self, admission: &mut Admission) {
+        let is_in_the_way = self.congestion.is_full && self.are_full_ranges_in_the_way();
         let Congestion { is_full, is_full_for_writers, stranded, .. } = &mut self.congestion;
         for (class, is_full, stranded) in
             [(Class::Reader, is_full, stranded.0), (Class::Writer, is_full_for_writers, stranded.1)]
         {
             let limiter = admission.limiter(class);
             limiter.excused = stranded;
-            if std::mem::take(is_full) {
+            if std::mem::take(is_full) && is_in_the_way {
                 limiter.note_congestion();
             }
         }
