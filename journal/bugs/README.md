@@ -989,6 +989,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [One commit filled the listeners' queues](one-commit-filled-the-listeners-queues.md)
 - [One crash beside a machine that was down stopped the group](a-crash-beside-a-dead-machine-stops-the-group.md)
 - [One failed request ended a continuous backup](one-failed-request-ended-a-backup.md)
+- [One full range held everybody back](one-full-range-held-everybody-back.md)
 - [One journal's leader that was put back stopped the whole cluster](one-leader-that-was-put-back-stopped-the-cluster.md)
 - [One large insert stopped everybody](one-large-insert-stopped-everybody.md)
 - [One role filled the gateways with its catalog](a-catalog-filled-the-gateways.md)
