@@ -1,5 +1,8 @@
 # Storage on real machines
 
+**The problem.** Storage was the first role to fill in a sale on many machines, and nobody had profiled it there.
+**The result.** On the same 32 machines, a commit costs storage 299 µs at 50,000 a second, where 0.5.0 takes 500. A first sale's worst p99 is 71 to 108 ms, where it was 3.5 s. **The highest rate within 100 ms hardly rose,** since the gateways now set it.
+
 ## The questions, written before each cluster was borrowed
 
 1. **Where do storage's 660 to 850 µs of a commit go on 32 machines?** One machine shows about 250, and no profiler has run on a fleet. How much of it is misses, and how much is having 50 stores on a machine?
@@ -88,3 +91,49 @@ We had not been watching, and so paid for nine minutes of that.
 The table was the index of orders, which had earned the hot tier and grew on the way. [Placement now allows for that](moves-that-pay.md#an-index-filled-the-hot-disks).
 
 **The second rehearsal passed,** on bbf88ad5 with a fresh profile. The load took 88 s, healing 76 s, and the audit and `verify` 127 s together. Its first sale had a commits' p99 of 338 ms, since the host of one of its two checkers' machines withheld 56%.
+
+## Beside 0.5.0
+
+The two builds took turns on one set of 32 machines, each time in a fresh cluster: a485f897, then 3c6d0995, then a485f897 twice more. Both were built by `make build`, and both had the layout of `plan --rate 60000`, six buyers' gateways and 10,000 connections at each generator.
+The hosts of three or four of the 13 gateways withheld 43 to 59% of their time throughout, and one storage machine's about half. The echo took 2.2 to 3.1 ms, and 24 to 31 at the p99. Rounds lasted 15 s, and 0.5.0's first sale 25.
+
+| offered | 0.5.0: commits/s, worst p99 in ms | storage, µs | the first new cluster | storage, µs | the second | storage, µs |
+|--:|---|--:|---|--:|---|--:|
+| 30,000, the first sale | 27,504, **3,543** | 1,083 | 29,604, **108** | 448 | 29,760, 71 | 384 |
+| 30,000 | 29,566, 71 | 752 | 29,470, 68 | 462 | 29,608, 68 | 431 |
+| 30,000 again | 29,413, 67 | 728 | | | | |
+| 38,000 | 37,152, **140** | 629 | | | | |
+| 45,000 | 43,813, **712** | 576 | 43,843, **288** | 350 | 43,943, **136** | 316 |
+| 52,000 | 49,862, **315** | 500 | 48,972, **1,587** | 329 | 49,706, **379** | 299 |
+| 60,000 | 56,577, **968** | 454 | 55,831, **2,949** | 294 | 48,279, **3,133** | 302 |
+
+The third new cluster held 36,000 a second for three sales of 120 s, with worst p99s of 92, 59 and 63 ms. The first was its first sale. A commit cost storage 397 to 435 µs there.
+
+- **Storage takes 55 to 66% of what it did,** and is under 300 µs only from about 50,000 a second, which does not hold 100 ms. About 11 of its 15 cores do not depend on the rate. They are the turns of 300 stores.
+- **The aim of twice the rate is missed.** 0.5.0 held 30,000 and not 38,000. The new build held 36,000 and not 45,000. On the calm day above it had held 45,000, and made 58,000 with 135 ms. The buyers' gateways are 75 to 80% busy from 45,000 on, and cost what they did: 640 µs a commit against 644.
+- **At 60,000 the new build was worse than 0.5.0 in both rounds, and we have not shown why.** In the first a fourth gateway's host withheld 47%. In the second a checker's host withheld 46%, and gateways waited for its window. 0.5.0's round had neither. The new rules of admission are the other suspect, and one round of each cannot tell them apart.
+- **A first sale is like a warm one.** The three had worst p99s of 108, 71 and 92 ms, and the sales after them 68, 68 and 59. No request failed.
+
+### A lost machine
+
+At 25,000 a second, all processes of one storage machine were killed. The cluster was healthy after 98 s, where 0.5.0 had taken 96, so [the quicker lending](lent-tables.md) did nothing here. It had only 1.8 GB to copy, for 50 stores.
+Readers no longer starve: their worst second had a p99 of 269 ms, where it had been 7.6 s. But for five seconds, from 47 s after the loss, the commits' p99 was 100 to 399 ms, against about 40 before.
+
+## What each change gained by itself
+
+| change | gain | how it was told apart |
+|---|---|---|
+| The rules against overload | The readers' p99 of a first sale, from 3.5 to 10 s down to 246 ms | The first cluster above had only those |
+| Less compaction | About 6 cores of 20, or 200 µs at 30,000 a second | Its threads in the profiles before and after |
+| The denser cache, and warming without rests | Misses, from 14,000 a second to 361 | The stores' counters, at 55,000 to 58,000 a second |
+| Hot parts in the gateway's cache | Lookups, from 15.7 a commit to 13.5 | The gateways' counters |
+| A fresh profile, and optimising across crates | Storage, from 382 µs to about 300 | Only between days, and with fewer wake-ups for patient reads. [On one machine](a-stale-profile-cost-a-fifth.md) the profile is worth a fifth |
+| A store for each hot core | Not measured by itself | |
+
+## Not tried
+
+- **Fewer wake-ups.** All six storage machines ran at the switch's budget of 30,000 a second. We reckon that 20,000 would save 3.5 cores, and hold each of a buyer's lookups 0.3 ms longer.
+- **More machines for the gateways.** Eleven of the 32 run the sequencer, routers and journals' followers, and are a tenth to a third busy.
+- **New figures for `plan --rate`.** Its 32 machines for 60,000 come with warnings that they have about six tenths of what that rate needs, and 36,000 is what they held. So it is about right at this width, with nothing to spare on a bad day. At 232 machines it is not.
+
+These clusters took 208 core-hours in all.
