@@ -133,7 +133,7 @@ Readers no longer starve: their worst second had a p99 of 269 ms, where it had b
 ## Not tried
 
 - **Fewer wake-ups.** All six storage machines ran at the switch's budget of 30,000 a second. We reckon that 20,000 would save 3.5 cores, and hold each of a buyer's lookups 0.3 ms longer.
-- **More machines for the gateways.** Eleven of the 32 run the sequencer, routers and journals' followers, and are a tenth to a third busy.
+- **More machines for the gateways.** Eleven of the 32 run the sequencer, routers and journals' followers, and their processors are mostly idle.
 - **New figures for `plan --rate`.** Its 32 machines for 60,000 come with warnings that they have about six tenths of what that rate needs, and 36,000 is what they held. So it is about right at this width, with nothing to spare on a bad day. At 232 machines it is not.
 
 These clusters took 208 core-hours in all.

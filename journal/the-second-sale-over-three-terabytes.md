@@ -85,6 +85,6 @@ The hot stores no longer do. At the target they took 39 of their machines' 144 c
    It began in the first two seconds. Our guess is [the rule that a full range halves a thread's limiters](five-rules-for-overload.md): stores were congested for 1.3 s in each second, which is one or two of 402, and among so many ranges some are always full. No metric tells that cause from a long run queue.
    The simulator then showed that the rule can do this, and [it was changed](bugs/one-full-range-held-everybody-back.md). **That has not run on many machines.**
 2. **The contested seats.** At the target 33,000 requests a second queued for a row, for 456 ms each. At 100,000 it was 7,000, for 33 ms. [Each pair is held for more than a second in each second](the-hold-of-a-seat.md) once a commit takes this long, and the waiters then take every connection.
-3. **Placement's moves.** They copied 600 MB a second all through the sales, kept the busiest cold machines 80 to 92% busy, and filled disks. Eighteen stores were removed during the trial, of which we had frozen one and destroyed two.
+3. **Placement's moves.** They copied 600 MB a second all through the sales, kept the busiest cold machines 80 to 92% busy, and filled disks. Several stores there stopped answering for a while. Repairs copied 67 GB, of which the destroyed machine had 17.
 4. **The hosts.** Four bare echoes alone took 72 ms at the p99, and 92 during the sale at the target. On such a day no design holds 100 ms.
 5. **The fixed cost of width.** A verdict takes 21 to 28 ms at any rate, and 11 on 32 machines. Routers have up to 39,000 packets a second, which is past these machines' knee. Nothing was tried for either.

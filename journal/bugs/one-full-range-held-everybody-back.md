@@ -20,7 +20,7 @@ The eighth is a guess, and the fix has run only in the simulator and on one mach
 ## What is left
 
 A range that stays full still holds up the readers of all others. With a tenth of 25,000 reads a second going to a range that can serve 1,500, 48% of all reads failed, before the fix and after it.
-We had expected that none of that range's readers would time out, and 1,880 did, with either rule. A window for each range, as there is for each checker, would be the cure.
+We had expected that none of that range's readers would time out, and 1,880 did, with either rule. A window for each range, as there is for each checker, would be the cure. `tests/bugs/checkouts/a_range_that_stays_full_fails_no_reader_of_another.py` is marked.
 
 ## Tests
 

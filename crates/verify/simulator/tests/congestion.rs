@@ -153,19 +153,31 @@ fn a_range_that_is_full_for_its_few_readers_holds_no_others_back() {
     assert!(served[1] > 0.85 * served[0], "{served:?}");
 }
 
-#[test]
-fn a_range_that_stays_full_slows_admission() {
+/// A tenth of 25,000 reads a second go to a range that can serve 1,500. Returns how many readers were held back, and how many
+/// of the other nine tenths failed.
+fn beside_a_range_that_stays_full() -> (u64, usize) {
     let mut cluster = Cluster::start_wide(|_| {});
     let (database, clock) = (cluster.add_gateway(), cluster.clock());
     slow_down(&mut cluster, &replicas(&database, LAST), Duration::from_millis(2));
-    // A tenth of 25,000 reads a second is more than the 1,500 that the range can serve.
     let fan = async |number| {
         clock.sleep(Duration::from_micros(40) * number).await;
-        read(&database, key(if number % 10 == 0 { LAST } else { FIRST }, number)).await
+        let bucket = if number % 10 == 0 { LAST } else { FIRST };
+        read(&database, key(bucket, number)).await.is_err() && bucket == FIRST
     };
-    cluster.block_on(join_all((0..100_000).map(fan)));
-    let waits = total(&[database], "gateway_admission_waits_total");
+    let failed = cluster.block_on(join_all((0..100_000).map(fan))).into_iter().filter(|it| *it).count();
+    (total(&[database], "gateway_admission_waits_total"), failed)
+}
+
+#[test]
+fn a_range_that_stays_full_slows_admission() {
+    let (waits, _) = beside_a_range_that_stays_full();
     assert!(waits > 50_000, "only {waits} readers were held back");
+}
+
+#[test]
+#[ignore = "a known issue, which tests/bugs runs"]
+fn a_range_that_stays_full_fails_no_reader_of_another() {
+    assert_eq!(beside_a_range_that_stays_full().1, 0);
 }
 
 #[test]
