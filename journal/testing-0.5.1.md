@@ -73,6 +73,34 @@ So the finds have not fallen, and eight of the eighteen came with a fix. Two of 
 
 Of some 75 new mutants, about half have never been planted, and three that survived or were unclear have not been planted again since their tests were strengthened. Several fixes were merged before all their tests had run, because seven developers queued for three builds on 24 cores. The first full run of the suite was stopped in its build for the same reason.
 
+## Beside the work on speed
+
+Four testers had 15 to 30 minutes each.
+
+| tester of | S1 | S3 | S2 | S4 | S5 | caused by fixes since 0.5.0 | still open |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| The fixes that no tester had seen | 2 | 0 | 3 | 1 | 4 | 3 | 2 |
+| The gateway's hot parts, with 330,000 recorded reads under faults | 0 | 0 | 0 | 1 | 0 | 0, but hot parts had widened it | 0 |
+| Storage's cache and files, and loads | 0 | 0 | 0 | 0 | 1 | 1 | 0 |
+| The SQL fixes that followed | 1 | 0 | 0 | 0 | 2 | 0 | 2 |
+
+The changes for speed gave no wrong answer. All three S1 finds are about a parameter's type across `ALTER COLUMN … TYPE`, and each was in a case that the fix before it had left out.
+
+**No tester has seen** the rule for full ranges, the last fix of prepared writes, placement's rules for disks and loads, the limit on open files, or the files without a dictionary.
+
+**Seen, and not traced.** A store of 32 MB once took 774 MB beside a full disk and a move. "Cannot save a snapshot: corrupt" repeated for a minute, with no repair until a restart. `generate` took 54 s on a busy machine where 0.5.0 took 25, perhaps for its lower priority.
+A commit gets 40001 if it created an `ON COMMIT DROP` table and a rival replaces its deferred trigger's function. A Parse behind a queued `ALTER TABLE` gets 40P01 after `LOCK … ACCESS SHARE`. An import never began to follow a source that kept truncating.
+
+A second reader went through the changed tests.
+
+| test | verdict |
+|---|---|
+| Two reproductions that had become stories | The stories left out three of their cases. Both are back, and hold |
+| The audit's time limit in `history.steps` | It had been raised from 400 to 600 s. It is back, and the audit over 3 TB took 212 |
+| The simulator's caches | Half of the seeds now follow only parts, so whole tables get half of their former runs. The older mutants of the cache have not been planted again |
+| Swaps of unique values in a published table | Exact, and as in PostgreSQL. But a statement that 0.5.0's manual allowed now fails, and the changelog has the step |
+| `gibberish` | It misses the Parse that waits |
+
 ## What the fixes cost
 
 A commit with its ten reads takes 18% more processor time than on 0.5.0, and the rate is 12% lower. That is `peak` for 20 s on a fresh cluster, with 1,024 clients of an ordinary role and no cache in the gateways, on an idle machine of 32 cores. The two builds of `make build` took turns, and every audit was clean.
@@ -85,7 +113,7 @@ A commit with its ten reads takes 18% more processor time than on 0.5.0, and the
 | 4 | 17,774 | 957 | 16,247 | 1,084 |
 
 In the third run of 938c0939 the host withheld 15 s of processor time, against 1 to 2 s in the others.
-Which fix costs what has not been measured. One suspect is the recorded profile, which is still 0.5.0's, so every changed function is compiled without one: run `make train` first. Others are the timing of turns, the warming of stores, and the new accounts of reads and permits.
+[That turned out to be the stale profile](a-stale-profile-cost-a-fifth.md). At the time, one suspect was the recorded profile, which was still 0.5.0's. Others were the timing of turns, the warming of stores, and the new accounts of reads and permits.
 
 ## Runs of the full suite
 
@@ -94,5 +122,7 @@ Which fix costs what has not been measured. One suspect is the recorded profile,
 | 133f856b | Stopped by hand after 21 minutes, still in its build, which held up the developers' last tests |
 | 5e3925f2 | Four parts failed. `compare-rights` found [a sequence's right checked too late](bugs/another-sessions-temporary-sequence-could-be-moved.md). Scene 79 met [an endless wait](bugs/a-concurrent-change-waited-for-its-own-waiters.md). A new line of a test [hung on an old bug](bugs/a-forced-drop-waits-for-a-change-of-schema.md), and that part was ended by hand. `loads` 1405615693 met [a store's slow catching up](bugs/a-store-caught-up-one-bucket-at-a-time.md) |
 | b85dee72 | All 89 parts passed. Its binary ran `demo`, and `bench peak` at 2,000 commits a second, with clean audits. The 58 reproductions of losses, wrong answers and holes that had been reported on 0.5.0 all held, unchanged, on the build before it |
+| b0c1e72d | One part of 89 failed: the test of a subscriber still expected a swap of unique values to be published. It took 39 minutes on 24 cores, beside four developers' builds |
+| 860b3959 | All 89 parts passed |
 
-From the second on they had all 32 cores, and used a copy of RocksDB and of the old releases that had been built beforehand. The first build of this work also ran on all 32 for about a minute, by mistake.
+All but the first and b0c1e72d had all 32 cores. They used a copy of RocksDB and of the old releases that had been built beforehand. The first build of this work also ran on all 32 for about a minute, by mistake.

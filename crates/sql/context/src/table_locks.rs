@@ -38,6 +38,8 @@ enum Users {
     Maintainers,
     /// Nobody shares it for longer than [a moment](await_changes). It tells a lock that a client has asked for from [that of a copy](lock_for_copy).
     Askers,
+    /// Likewise, for those who will only read the table or lock its rows. Only the mode that a change of its columns takes keeps them out.
+    Preparers,
 }
 
 fn key(table: Oid, users: Users, stripe: u8) -> Key {
@@ -113,8 +115,8 @@ pub async fn lock_for_statement(
     Ok(transaction.lock(&keys, LockMode::SharedWrite, context.lock_wait()).await?)
 }
 
-/// Waits, and takes nothing, while a change of schema or a `LOCK TABLE` keeps writers out of a statement's tables. It fails as
-/// [`lock_for_statement`] does.
+/// Waits, and takes nothing, while a change of schema or a `LOCK TABLE` keeps writers out of a table that a statement writes, or
+/// everybody out of another that it uses. It fails as [`lock_for_statement`] does.
 pub async fn await_changes(context: &Context, transaction: &Transaction, program: &Program) -> Outcome<()> {
     // Such a change would be waiting for this transaction.
     let is_held = |table| {
@@ -122,8 +124,12 @@ pub async fn await_changes(context: &Context, transaction: &Transaction, program
             .iter()
             .any(|&it| transaction.has_locked(&key(table, it, own_stripe(context))))
     };
-    let tables = program.row_uses.iter().map(|it| it.0).filter(|&table| !is_held(table));
-    let keys = Vec::from_iter(tables.map(key_of_askers));
+    let of_table = |table| match program.row_uses.contains(&(table, RowUse::Write)) {
+        true => key_of_askers(table),
+        false => key(table, Users::Preparers, 0),
+    };
+    let tables = program.row_uses.iter().map(|it| &it.0).chain(&program.nesting.named_relations);
+    let keys = Vec::from_iter(tables.copied().filter(|&table| !is_held(table)).map(of_table));
     Ok(transaction
         .with_brief_hints(transaction.hint(&keys, LockMode::SharedWrite, context.lock_wait()))
         .await?)
@@ -262,6 +268,7 @@ async fn take_lock(
         }
     };
     others.extend((is_asked_for && mode >= Mode::ShareLock).then(|| key_of_askers(table)));
+    others.extend((mode == Mode::AccessExclusiveLock).then(|| key(table, Users::Preparers, 0)));
     transaction.lock_stripes(&first, &others, how, wait).await?;
     others.push(first);
     Ok(transaction.may_have_missed_sharers(&others))

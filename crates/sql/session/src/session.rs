@@ -613,7 +613,7 @@ impl Session {
                     let is_fixed = it.labels.is_empty() && it.parameters == prepared.parameters;
                     it.time_literals == TimeLiterals::None && (is_used_at_once || is_fixed)
                 });
-        if first_use == Some(FirstUse::Later) && !prepared.is_deferred {
+        if first_use != Some(FirstUse::Next) && !prepared.is_deferred {
             self.await_changes_of_its_tables(&prepared).await?;
         }
         let prepared =

@@ -16,7 +16,7 @@ use catalog::Catalog;
 use context::failure::{Failure, Outcome};
 use context::table_locks;
 use parser::{Syntax, ast};
-use transaction::{Isolation, Transaction};
+use transaction::Transaction;
 use types::{Category, Result, Type, Value};
 
 use super::portal::with_settings;
@@ -186,8 +186,8 @@ impl Prepared {
 }
 
 impl Session {
-    /// Under PostgreSQL's READ COMMITTED, a write whose parameters get their types from its tables waits for an open change
-    /// of those. Its client may rely on the types from now on.
+    /// Under PostgreSQL's READ COMMITTED, a statement that writes or locks rows, and whose parameters get their types from its
+    /// tables, waits for an open change of those. Its client may rely on the types from now on.
     pub(super) async fn await_changes_of_its_tables(&mut self, prepared: &Prepared) -> Outcome<()> {
         let Some(statement) = prepared.statement.as_ref().filter(|it| it.query().is_some()) else {
             return Ok(());
@@ -195,11 +195,11 @@ impl Session {
         self.check_may_grow()?;
         self.preview_catalog().await?;
         let context = &self.context;
-        if context.isolation_level() != Isolation::ReadCommitted || context.state.borrow().read_only {
+        if !context.locks_keys() || context.state.borrow().read_only {
             return Ok(());
         }
         let program = prepared.plan(statement, context)?;
-        if !program.changes_rows || program.parameters == prepared.parameters {
+        if program.row_uses.is_empty() || program.parameters == prepared.parameters {
             return Ok(());
         }
         let lock = async |session: &Session, transaction: &Transaction| {
