@@ -1049,6 +1049,7 @@ Each page tells how one bug showed, its cause, its fix and its test. The open on
 - [Some loads of narrow rows replaced their table](some-loads-of-narrow-rows-replaced-their-table.md)
 - [Some losses fired no alert](some-losses-fired-no-alert.md)
 - [Some pipelines are not retried](some-pipelines-are-not-retried.md)
+- [Some prepared writes did not wait for a new type](some-prepared-writes-did-not-wait-for-a-new-type.md)
 - [Some statements that had waited still took other rows](some-waiting-statements-took-other-rows.md)
 - [Splitting a JSON array read its elements](splitting-a-json-array-read-its-elements.md)
 - [statement_timestamp() moved within a query string](statement-timestamp-moved-within-a-query-string.md)
