@@ -115,6 +115,9 @@ A commit with its ten reads takes 18% more processor time than on 0.5.0, and the
 In the third run of 938c0939 the host withheld 15 s of processor time, against 1 to 2 s in the others.
 [That turned out to be the stale profile](a-stale-profile-cost-a-fifth.md). At the time, one suspect was the recorded profile, which was still 0.5.0's. Others were the timing of turns, the warming of stores, and the new accounts of reads and permits.
 
+With the fresh profile, the same comparison of 860b3959 could tell nothing, because the host withheld 159 to 222 s in five of its six runs. A commit took 1,577, 1,445 and 1,629 µs, against 0.5.0's 1,577, 1,552 and 1,018. The last was the only calm run.
+On 32 machines the gateways cost the same on both builds, and [storage six tenths](storage-on-real-machines.md#beside-050).
+
 ## Runs of the full suite
 
 | commit | outcome |
