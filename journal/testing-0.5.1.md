@@ -127,5 +127,6 @@ On 32 machines the gateways cost the same on both builds, and [storage six tenth
 | b85dee72 | All 89 parts passed. Its binary ran `demo`, and `bench peak` at 2,000 commits a second, with clean audits. The 58 reproductions of losses, wrong answers and holes that had been reported on 0.5.0 all held, unchanged, on the build before it |
 | b0c1e72d | One part of 89 failed: the test of a subscriber still expected a swap of unique values to be published. It took 39 minutes on 24 cores, beside four developers' builds |
 | 860b3959 | All 89 parts passed |
+| 3f6081ab | One part failed, since a new mutant quoted a constant and not a line of a function. Its binary passed the rolling upgrade from 0.5.0, with 15,207 commits and no failed request |
 
 All but the first and b0c1e72d had all 32 cores. They used a copy of RocksDB and of the old releases that had been built beforehand. The first build of this work also ran on all 32 for about a minute, by mistake.
