@@ -116,6 +116,7 @@ In the third run of 938c0939 the host withheld 15 s of processor time, against 1
 [That turned out to be the stale profile](a-stale-profile-cost-a-fifth.md). At the time, one suspect was the recorded profile, which was still 0.5.0's. Others were the timing of turns, the warming of stores, and the new accounts of reads and permits.
 
 With the fresh profile, the same comparison of 860b3959 could tell nothing, because the host withheld 159 to 222 s in five of its six runs. A commit took 1,577, 1,445 and 1,629 µs, against 0.5.0's 1,577, 1,552 and 1,018. The last was the only calm run.
+A second try, of 1678e932 on a calm host, gave 1,027, 1,003 and 984 µs against 937, 947 and 945. **So a commit on one machine still costs 6% more than on 0.5.0,** and the rate is 17,013 against 18,138. That is not traced.
 On 32 machines the gateways cost the same on both builds, and [storage six tenths](storage-on-real-machines.md#beside-050).
 
 ## Runs of the full suite
